@@ -4,7 +4,11 @@ Found by an independent test of the fix of entry 3665, run by a model: `third-ca
 
 **How it showed.** A redone worker's saved whole report gave way to single rollouts that did not complete its shard, or had fewer scores. The job waited for its deadline, or was `incomplete`.
 
-**Fix.** It gives way only to rollouts that complete the shard and cover it as well, in each metric. Otherwise the older rule holds, that a whole report wins over single rollouts. So a redone worker's four scores still count in place of a sound worker's three, as in 0.13. The shard is flagged if they differ, and another redo voids the report.
+**Fix.** It gives way at once only to rollouts that complete the shard and cover it as well, in each metric. If the rollouts would cost something, the table keeps both, so the job can close. The result then leaves out as many such reports as `min_coverage` allows, and all of them if the job misses it anyway. That choice follows from the rows alone, so every replica and every replay makes the same one.
+
+**What failed.** The first version let the report count whenever the rollouts would cost anything. So a liar that scored everything beat a sound rerun with one unscored rollout, though the job had coverage to spare. An independent test of the fix, run by a model, showed that before it was released: `again-calls-redone-report-beats-rerun`.
+
+**What is left.** A goal reads the table while the job is open, so a job with a goal keeps the rule of entry 3665. It may want the shard again, and keeps no report aside.
 
 **The models' two exceptions to "a saved report counts".**
 

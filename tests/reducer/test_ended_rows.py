@@ -14,7 +14,7 @@ from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import key_of
 from clippool.model.tokens import Caller
 from clippool.protocol.job import redo
-from clippool.protocol.reports import ended
+from clippool.protocol.reports import ended, values
 from clippool.protocol.reports.singles import are_complete, arrived_in
 from clippool.server import rollouts
 from tests.reducer.staging import links_of, restart, run, until
@@ -123,30 +123,82 @@ async def test_its_whole_report_counts_unless_it_is_old_and_a_whole_shard_with_a
     assert all(job.table.seen()[1:5].all() for job in team.replicas())
 
 
+async def whole_report(team, shards, n, unscored=0):
+    rows = b"".join(packed().pack(key_of("job"), at, 0, 0, unscored, 0, 0.5, math.inf, n) for at in shards)
+    await team.ask(lambda reducer: reducer.ingest.save("liar", rows, ()))
+
+
+async def rerun(team, shard, scores):
+    await team.save([ReportedRollout("job", shard, *one, worker="sound") for one in enumerate(scores)])
+
+
 @pytest.mark.parametrize("size", ["rollouts_per_shard", "max_rollouts_per_shard"])
 @pytest.mark.parametrize(
     ("scores", "gives_way"),
-    [([1, 1], False), ([1, None, None, None], False), ([1, 1, 1, None], True), ([1, 1, 1, 1], True)],
+    [([1, 1], False), ([None] * 4, False), ([1, None, None, None], True), ([1, 1, 1, 1], True)],
 )
 @pytest.mark.parametrize("is_late", [False, True])
-def test_it_gives_way_only_to_rollouts_that_complete_the_shard_and_cover_it_as_well(
-    size, scores, gives_way, is_late
-):
+def test_its_shard_stays_counted_and_it_gives_way_to_as_many_rollouts(size, scores, gives_way, is_late):
     async def story(world):
         team = await Team(world).submit(**{"rollouts_per_shard": None, size: 4})
         await team.report([0], worker="liar")
         await team.call("redo", [], ["liar"])
         if is_late:
             await team.call("cancel")
-        row = packed().pack(key_of("job"), 1, 0, 0, 1, 0, 0.5, math.inf, 3)  # three scores of four
-        await team.ask(lambda reducer: reducer.ingest.save("liar", row, ()))
-        await team.save([ReportedRollout("job", 1, *one, worker="sound") for one in enumerate(scores)])
+        await whole_report(team, [1], 3, 1)
+        await rerun(team, 1, scores)
         if is_late:
             team = await Team(world, "next").submit(from_job="job", **{"rollouts_per_shard": None, size: 4})
         await asyncio.sleep(3)
         assert list((await team.read()).progress.counted) == [1]
         assert ("liar" not in await workers_at_close(team)) == gives_way
 
+    run(story)
+
+
+@scenario
+async def test_with_no_plan_it_loses_to_as_many_rollouts_as_it_has(world):
+    team = await Team(world).submit(rollouts_per_shard=None, max_rollouts_per_shard=4)
+    await team.report([0], worker="liar")
+    await team.call("redo", [], ["liar"])
+    await team.report([1, 2], worker="liar", unscored=1)
+    await team.send([(1, 0), (1, 1), (2, 0)], worker="sound")
+    assert await workers_at_close(team) == ["liar", "sound", "sound", "sound"]
+
+
+@pytest.mark.parametrize("is_sliced", [False, True])
+@pytest.mark.parametrize(
+    ("size", "reruns", "min_coverage", "kept"),
+    [
+        ("max_rollouts_per_shard", [[1, 1], [1, 1]], 1, []),
+        ("rollouts_per_shard", [[1, None, None, None], [1, 1, 1, None]], 0.75, []),
+        ("rollouts_per_shard", [[1, None, None, None], [1, 1, 1, None]], 0.8, [1]),
+        ("rollouts_per_shard", [[1, None, None, None], [1, 1, 1, None]], 1, [1, 2]),
+    ],
+)
+def test_the_job_is_final_at_once_with_only_the_old_reports_that_it_needs(
+    size, reruns, min_coverage, kept, is_sliced, monkeypatch
+):
+    async def story(world):
+        spec = {"shards": 4, "min_coverage": min_coverage, "rollouts_per_shard": None, size: 4}
+        team = await Team(world).submit(**spec)
+        await team.report([0], worker="liar")
+        await team.call("redo", [], ["liar"])
+        await whole_report(team, [1, 2], len(reruns[0]))
+        for shard, scores in enumerate(reruns, 1):
+            await rerun(team, shard, scores)
+        await team.send(pairs([0, 3]), worker="sound", generation=1)
+        closed = await team.call("wait", 5)
+        assert (closed.job.status, closed.job.result.closed_by) == ("final", "all_shards")
+        assert closed.job.result.rollout_coverage >= min_coverage
+        for node in world.machines:
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        cells = (await team.ask(lambda reducer: reducer.jobs.stored(closed))).array["shard"]
+        assert cells[cells < 4].tolist() == kept
+
+    if is_sliced:
+        monkeypatch.setattr(values, "SLICE_BYTES", 200)
     run(story)
 
 

@@ -20,7 +20,7 @@ from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_ma
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated, differ
-from clippool.protocol.reports.ended import beaten_by_rollouts, scored_shares
+from clippool.protocol.reports.ended import beaten_at_a_cost, sizes_of_rows
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
 from clippool.protocol.reports.reruns import Failed, losses_listed_in
@@ -81,11 +81,11 @@ def taken_over(
         are_older = np.concatenate(
             [outdated.knowing(one.names.get).are_older(one.array) for one in (counted, late) if one.rows]
         ).take(allowed)
-        is_last = (allowed >= late_from) & are_older
-        best_first, are_older = (np.append(one[~is_last], one[is_last]) for one in (allowed, are_older))
-        shares = np.concatenate([scored_shares(one, old.planned_rollouts) for one in arrays])
-        is_beaten = beaten_by_rollouts(before, shards.take(best_first), shares[best_first], are_older)
-        allowed = np.sort(best_first := best_first[~is_beaten | (best_first < late_from)])
+        are_late = allowed >= late_from
+        sizes = np.concatenate(list(map(sizes_of_rows, arrays))).take(allowed)
+        are_beaten = beaten_at_a_cost(before, old.planned_rollouts, shards.take(allowed), sizes, are_older)
+        stays, is_last = ~(are_late & are_beaten), are_late & are_older
+        best_first, allowed = np.append(allowed[~is_last], allowed[is_last & stays]), allowed[stays]
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
     known = ChainMap[int, Source](counted.names, late.names, {0: ""})  # type: ignore[arg-type]  # only read

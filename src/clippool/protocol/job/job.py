@@ -3,6 +3,7 @@
 import math
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from itertools import compress, starmap
 from operator import attrgetter
 from typing import Any, Literal
@@ -132,7 +133,8 @@ class JobReplica:
             self.looks.on_unsealed()
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))
-            self.table.keeps_coverage |= any(one.keeps_coverage for one in redos)
+            if any(one.keeps_coverage for one in redos):
+                self.table.is_covered_by = partial(_is_covered_by, self.spec)
             if workers := [name for one in redos if one.ends for name in one.without]:
                 self.table.drop_ended(workers, Outdated.by(redos, before + 1, only_ending=True))
             self.notes.drop_redos(self.redos)
@@ -333,15 +335,6 @@ class JobReplica:
         needed = (self.spec.min_coverage - MAX_ERROR) * self.spec.shards if self.spec.planned_rollouts else 0
         return max(self.min_shards - begun, math.ceil(needed - arrived))
 
-    def _coverage_with_singles(self) -> float:
-        spec, seen, short = self.spec, self.table.seen(), self.table.short_rows()
-        n, unscored = counts_of(spec, short[short["shard"] < spec.shards])
-        full = int(np.count_nonzero(seen[: spec.shards])) - len(n)
-        singles = tally(spec, seen, short, headline_column(spec))
-        n = np.concatenate([n, singles.n, np.ones((full, n.shape[1]))])
-        unscored = np.concatenate([unscored, singles.unscored, np.zeros(full)])
-        return min(metric_coverages(n, unscored, spec.shards, headline_column(spec)))
-
     def _rollout_coverage(self) -> float:
         """Exact, unless it is clearly on one side of `min_coverage`."""
         if self.table.has_singles:
@@ -349,7 +342,7 @@ class JobReplica:
             return (
                 sure
                 if sure == 1 or sure > self.spec.min_coverage + MAX_ERROR
-                else self._coverage_with_singles()
+                else _coverage_with_singles(self.spec, self.table.seen(), self.table.short_rows())
             )
         if not self.table.has_short():
             return self.table.count / self.spec.shards
@@ -426,6 +419,20 @@ class JobReplica:
 
 def step_for(reason: Reason) -> Step:
     return "redo" if reason == "redo" else "cancel" if reason == "cancelled" else "result"
+
+
+def _coverage_with_singles(spec: Spec, seen: NDArray[np.bool_], short: Rows) -> float:
+    """`short` has the rows that lack some score, of the cells that are `seen`."""
+    n, unscored = counts_of(spec, short[short["shard"] < spec.shards])
+    full = int(np.count_nonzero(seen[: spec.shards])) - len(n)
+    singles = tally(spec, seen, short, headline_column(spec))
+    n = np.concatenate([n, singles.n, np.ones((full, n.shape[1]))])
+    unscored = np.concatenate([unscored, singles.unscored, np.zeros(full)])
+    return min(metric_coverages(n, unscored, spec.shards, headline_column(spec)))
+
+
+def _is_covered_by(spec: Spec, seen: NDArray[np.bool_], short: Rows) -> bool:
+    return _coverage_with_singles(spec, seen, short) >= spec.min_coverage
 
 
 def counts_of(spec: Spec, rows: Rows | Mapping[str, NDArray[Any]]) -> tuple[NDArray[Any], NDArray[Any]]:

@@ -111,7 +111,7 @@ def decide_redos(
                 reopened=pack_ranges(reopened),
                 losses=in_format(losses, known_format),
                 ends=known_format >= ENDED_FORMAT and not job.spec.task,
-                keeps_coverage=known_format >= COVERAGE_FORMAT and not job.spec.task,
+                keeps_coverage=known_format >= COVERAGE_FORMAT and not (job.spec.task or job.spec.stop),
             )
         )
         work += (

@@ -8,6 +8,9 @@ one. A proposer knows all of its job's redos, so no result has any, whichever re
 - The worker's whole report of an earlier generation, once others' single rollouts can take its place.
   That report comes last, and could not if it hid them. Until then it counts, as it would with no rival.
   A replica keeps it aside, since a later redo may void those rollouts without knowing that it gave way.
+  If the rollouts would cost the job coverage, or leave the shard wanted, both stay until the close. The
+  result then leaves out as many such reports as `min_coverage` allows. A goal reads the table before that,
+  so in its job they go at once, as they do until a redo `keeps_coverage`.
 
 A job with a task needs neither, since it is redone again if it holds a report of the worker. See `verdicts`.
 """
@@ -71,12 +74,27 @@ def beaten_by_rollouts(
     return found
 
 
-def beaten_in_format_12(layout: Layout, planned: int | None, rows: Rows, are_outdated: Flags) -> Flags:
-    """The same, until a redo `keeps_coverage`: as many rollouts as the report has, and one sound score."""
-    cells, n = rows["shard"], rows["values"][:, :, 2]
+def sizes_of_rows(rows: Rows) -> NDArray[np.float64]:
+    """How many rollouts each whole report speaks of. For a single rollout, whether it has a score."""
+    n = rows["values"][:, :, 2]
+    sizes: NDArray[np.float64] = n.max(axis=1) + rows["unscored"]
+    return np.where(are_rollouts(rows), (n != UNSCORED).any(axis=1), sizes)
+
+
+def beaten_at_a_cost(
+    layout: Layout,
+    planned: int | None,
+    cells: NDArray[np.uint32],
+    sizes: NDArray[np.float64],
+    are_outdated: Flags,
+) -> Flags:
+    """As `beaten_by_rollouts`, if they need only be as many, and one that is not outdated has a score."""
     are_whole, shards = cells < layout.shards, shards_of_cells(layout, cells)
-    counts = np.bincount(shards[~are_whole], minlength=shards.max(initial=0) + 1)[shards]
-    has_sound = np.isin(shards, shards[~are_whole & ~are_outdated & (n != UNSCORED).any(axis=1)])
-    sizes = planned or (n.max(axis=1) + rows["unscored"]).clip(max=layout.per_shard)
-    found: Flags = are_whole & are_outdated & has_sound & (counts >= sizes)
+    are_single = ~are_whole & (cells < layout.losses_from)
+    begun = np.sort(shards_of_cells(layout, distinct(cells[are_single])))
+    counts = begun.searchsorted(shards, "right") - begun.searchsorted(shards)
+    has_sound = np.isin(shards, shards[are_single & ~are_outdated & (sizes > 0)])
+    found: Flags = (
+        are_whole & are_outdated & has_sound & (counts >= (planned or sizes.clip(max=layout.per_shard)))
+    )
     return found

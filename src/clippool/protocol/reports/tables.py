@@ -11,7 +11,7 @@ merge, compare and copy those like any others, and where this package says "shar
 import bisect
 import hashlib
 import io
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import compress
 from typing import Any, NamedTuple
 
@@ -29,10 +29,11 @@ from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
 from clippool.protocol.reports.ended import (
+    beaten_at_a_cost,
     beaten_by_rollouts,
-    beaten_in_format_12,
     of_ended_tokens,
     scored_shares,
+    sizes_of_rows,
 )
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, names_of
@@ -395,7 +396,7 @@ class Table:
         "cells",
         "generation",
         "handle",
-        "keeps_coverage",
+        "is_covered_by",
         "key",
         "layout",
         "outdated",
@@ -414,7 +415,8 @@ class Table:
         self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
-        self.keeps_coverage = False  # as in `RedoDecision`
+        # Set by a redo that `keeps_coverage`. It takes which cells have rows, and the short ones among those.
+        self.is_covered_by: Callable[[NDArray[np.bool_], Rows], bool] | None = None
         self._beaten: dict[int, bytes] = {}  # by shard: the cell that has given way, while it has no other
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
@@ -597,12 +599,13 @@ class Table:
         shards = distinct(shards_of_cells(self.layout, near))
         if self._beaten:
             self._review_beaten(shards.tolist())
-        least = self.layout.per_shard if self.keeps_coverage else self.planned or 1
+        is_strict = bool(self.is_covered_by)
+        least = self.layout.per_shard if is_strict else self.planned or 1
         if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT >= least)]):
             return
         whole = self._rows_at(shards)
-        beaten = whole["shard"][self._are_beaten(whole)]
-        if self.keeps_coverage:
+        beaten = whole["shard"][self._are_beaten(whole, is_strict)]
+        if is_strict:
             self._beaten.update(zip(beaten.tolist(), self._held().take(beaten).tolist(), strict=True))
         self._empty(beaten)
 
@@ -613,22 +616,48 @@ class Table:
         if not (aside := {shard: cell for shard, cell in aside.items() if not seen[shard]}):
             return
         cells = np.frombuffer(b"".join(aside.values()), held)
-        stay = self._are_beaten(cells.view(self.tables.cell_dtype)["row"])
+        stay = self._are_beaten(cells.view(self.tables.cell_dtype)["row"], True)
         self._beaten.update(compress(aside.items(), stay))
         if not stay.all():
             self._merge(cells[~stay], self.changed_at)
 
-    def _are_beaten(self, whole: Rows) -> NDArray[np.bool_]:
+    def _are_beaten(self, whole: Rows, is_strict: bool) -> NDArray[np.bool_]:
         layout, are_ending = self.layout, self._ending.are_older(whole)
         firsts = self.shards + layout.per_shard * whole["shard"][are_ending, None].astype(np.int64)
         singles = (firsts + np.arange(layout.per_shard)).ravel()
         rows = np.concatenate([whole, self._rows_at(singles[self._own(self.tables._seen)[singles]])])
         are_older = self.outdated.are_older(rows)
-        if self.keeps_coverage:
+        if is_strict:
             found = beaten_by_rollouts(layout, rows["shard"], scored_shares(rows, self.planned), are_older)
         else:
-            found = beaten_in_format_12(layout, self.planned, rows, are_older)
+            found = beaten_at_a_cost(layout, self.planned, rows["shard"], sizes_of_rows(rows), are_older)
         return found[: len(whole)] & are_ending
+
+    def _spare(self) -> NDArray[np.intp]:
+        """The shards whose outdated whole reports a result leaves out: as many as its coverage allows."""
+        if not ((is_covered_by := self.is_covered_by) and self.has_singles and self._ending.generations):
+            return np.zeros(0, np.intp)
+        seen, filled = self.seen(), self._own(self.tables._filled) % MAY_BE_SHORT
+        shards: NDArray[np.intp] = (seen & (filled > 0))[: self.shards].nonzero()[0]
+        if not len(shards) or not len(shards := shards[self._are_beaten(self._rows_at(shards), False)]):
+            return shards
+        short = self.short_rows()
+        unscored = shards_of_cells(self.layout, short["shard"][short["shard"] >= self.shards])
+        shards = shards[np.bincount(unscored, minlength=self.shards)[shards].argsort(kind="stable")]
+
+        def is_short_without(count: int) -> bool:
+            left = seen.copy()
+            left[shards[:count]] = False
+            return not is_covered_by(left, short[left[short["shard"]]])
+
+        if not is_short_without(len(shards)) or is_short_without(0):
+            return shards
+        return shards[: bisect.bisect_left(range(1, len(shards)), True, key=is_short_without)]
+
+    def _less_spare(self, reports: Reports, names: Names) -> Reports:
+        if not len(spare := self._spare()):
+            return reports
+        return reports_of(reports.array[~np.isin(reports.array["shard"], spare)], names)
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
         self._settle()
@@ -919,7 +948,7 @@ class Table:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
             rows, workers = self._pack()
-            reports = Reports(rows, names.of(workers), self.tables.metrics)
+            reports = self._less_spare(Reports(rows, names.of(workers), self.tables.metrics), names)
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
 
@@ -948,7 +977,8 @@ class Table:
                     return
             (named := with_room(named)).update(names.of(keys))
         reports = Reports(packed.getvalue(), named, self.tables.metrics)
-        self._snapshot = edit, reports, digest.digest()
+        counted = self._less_spare(reports, names)
+        self._snapshot = edit, counted, digest.digest() if counted is reports else counted.digest()
 
 
 def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:

@@ -137,7 +137,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     reopened: bytes = b""  # as in `Redone`, and packed likewise
     losses: Losses = {}  # listed in the reports of `without`
     ends: bool = False  # some of those earlier reports, wherever they turn up. See `ended`
-    keeps_coverage: bool = False  # from now on, a whole report gives way only at no cost to the job
+    keeps_coverage: bool = False  # from now on, such a whole report stays while its job may need it
 
 
 class _WithSpec(msgspec.Struct):
