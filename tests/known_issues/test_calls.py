@@ -1,14 +1,18 @@
 """Open bugs in how the service takes calls and reports."""
 
+import asyncio
+
 import pytest
 
 from clippool.model.quotas import Quota
+from clippool.model.stop import Goal
 from clippool.model.tokens import Caller
 from clippool.server import jobs
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response
 from tests.known_issues.test_bounds import known
 from tests.reducer.test_generations import scenario
+from tests.reducer.test_single_rollouts import Team
 
 pytestmark = pytest.mark.slow
 
@@ -28,3 +32,16 @@ async def test_no_try_of_a_submit_that_was_over_quota_makes_its_job(world):
 
     answers = [await try_with(Quota(open_jobs=most)) for most in (0, 1)]
     assert not any(isinstance(one, Response) for one in answers)
+
+
+@known("a goal reads the open table, so there an old whole report cannot stay until the close")
+@scenario
+async def test_a_shard_of_a_job_with_a_goal_still_counts_once_its_old_whole_report_has_given_way(world):
+    spec = {"rollouts_per_shard": None, "max_rollouts_per_shard": 4, "stop": Goal(half_width=0.01)}
+    team = await Team(world).submit(**spec)
+    await team.report([0], worker="liar")
+    await team.call("redo", [], ["liar"])
+    await team.report([1], worker="liar", unscored=1)
+    await team.send([(1, 0), (1, 1)], worker="sound")
+    await asyncio.sleep(3)
+    assert list((await team.read()).progress.counted) == [1]

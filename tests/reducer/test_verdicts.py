@@ -11,6 +11,7 @@ from clippool.dispatch.credentials import Credentials
 from clippool.ledger.store import Txn
 from clippool.model.errors import ClippoolError, Forbidden, Unavailable
 from clippool.model.fleet import Ruling, Verdict
+from clippool.model.note import Note
 from clippool.model.provenance import Provenance
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
@@ -342,5 +343,20 @@ def test_another_teams_from_job_counts_no_score_of_a_convict_but_those_of_its_na
         await submit(world, "next", owner="b", from_job="j")
         convict(world, "bad", "namesake")
         assert await close(world, "next") == ([1, 2], ["bad"])
+
+    run(scenario)
+
+
+def test_a_from_job_names_the_unvouched_workers_whose_scores_it_takes():
+    async def scenario(world):
+        await submit(world)
+        await report(world, ["quick", "good", "left out"])
+        note = Note(unvouched_workers=["left out", "quick"])
+        await world.call(lambda reducer: reducer.jobs.note(key_of("j"), note), "n1/0")
+        await close(world)
+        await submit(world, "next", from_job="j", without_workers=["left out"])
+        await close(world, "next")
+        closed = await world.call(lambda reducer: reducer.jobs.wait("next", 1), "n1/0")
+        assert closed.job.result.unvouched_workers == ["quick"]
 
     run(scenario)

@@ -92,6 +92,7 @@ from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve, within
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
 
+UNVOUCHED_FORMAT = 13  # an earlier release would drop `Entry.unvouched`
 MAX_OFFERS = 4
 MAX_INLINE_FOLD_BYTES = 2**17
 _ITEM_BYTES = 8  # of a range's end, as JSON. A long name takes no longer to decode
@@ -401,6 +402,8 @@ class Jobs:
                 checkpoints=checkpoints,
                 untracked_draws=is_untracked,
             )
+        if old and old.result and stored.format >= UNVOUCHED_FORMAT:
+            entry = replace(entry, unvouched=sorted(taken.workers.intersection(old.result.unvouched_workers)))
         if taken.shards != count:
             entry = replace(entry, arrived=taken.shards)
         return Proposal(entry, taken.reports, list(taken.packed))

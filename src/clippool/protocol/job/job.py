@@ -114,6 +114,8 @@ class JobReplica:
             self.notes.add(
                 Note(task_code=entry.task_code, failed=entry.failed, checkpoints=entry.checkpoints)
             )
+        if entry.unvouched:
+            self.notes.add(Note(unvouched_workers=entry.unvouched))
         self._next_step()
         self.start_map(now)
 

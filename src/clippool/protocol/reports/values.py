@@ -109,6 +109,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     arrived: float = 0  # `taken_over` unrounded, if single rollouts make it a fraction
     losses: Losses = {}  # of its `from_job`, that were listed in reports which it does not have
     untracked_draws: bool = False  # its `from_job` may have lost draws that it does not list
+    unvouched: list[str] = []  # its `from_job`'s `unvouched_workers` whose reports it has, from format 13 on
 
     @property
     def spec(self) -> Spec:
