@@ -14,6 +14,12 @@ It exits with 1 if the result lacks a redo that the series has.
 
 **What failed.** The first late failures had no source, and every replica logged them and then crashed at each start. The new call now checks that before it logs.
 
+An independent test of this fix, run by a model, then found three faults in it.
+
+- A team's failures did not come back with its reruns (`again-ledger-closed-early-drops-failures`). They now do, as late failures.
+- A shard that the result had only in part was not marked (`again-ledger-closed-early-hides-reruns`). Only whole ones are left out now.
+- What was left of long closed jobs was kept too, and seemed to lack a redo (`again-ledger-whole-job-called-short`). A job whose result was saved before the last round is not marked.
+
 **Cost.** A closed job's pieces stay for one more round.
 
-**Test.** `tests/backup/test_old_disk.py`.
+**Tests.** `tests/backup/test_old_disk.py`, and one in `test_writers.py`.

@@ -18,7 +18,7 @@ import asyncio, os, clippool
 
 @clippool.rollout
 async def run(rollout):
-    if rollout.shard >= 4 and os.environ["IS_FIRST"]:
+    if (rollout.shard >= 4 or rollout.index == 2) and os.environ["IS_FIRST"]:
         await asyncio.sleep(3600)
     return float(rollout.shard < 4)
 """
@@ -50,9 +50,17 @@ def recovered(tmp_path_factory):
             for name in "redone", "closed", "closed-after-a-redo":
                 client.submit(name, shards=10, **PLAN)
                 report(client, name, range(2), worker="first")
+            client.submit("failed", shards=2, **PLAN)
+            client.submit("one-each", **SCHEDULED | {"shards": 2})
+            with worker(site):
+                client.job("one-each").result(timeout=90)
             for name in "scheduled", "scheduled-closed":
                 client.submit(name, **SCHEDULED)
+            client.submit("partial", from_job="one-each", rollouts_per_shard=3)
             site.stop(old)
+            with client.reporter("first") as reporter:
+                reporter.fail("failed", 0, "timed out")
+            report(client, "failed", [0])
             for name in "redone", "closed", "closed-after-a-redo":
                 report(client, name, range(2, 4), worker="first")
                 report(client, name, [4], worker="second")
@@ -62,6 +70,7 @@ def recovered(tmp_path_factory):
                         counted(client, "scheduled") == counted(client, "scheduled-closed") == [0, 1, 2, 3]
                     )
                 )
+                eventually(lambda: len(list(client.job("partial").rollouts())) == 4)
                 series = site.wait_for_backup().location
         site.power_off(*lost)
         for name in lost:
@@ -73,7 +82,7 @@ def recovered(tmp_path_factory):
         with site.client() as client:
             for name in "redone", "closed-after-a-redo":
                 client.job(name).redo(workers=["first"])
-            for name in "closed", "closed-after-a-redo", "scheduled-closed":
+            for name in "closed", "closed-after-a-redo", "scheduled-closed", "failed", "partial":
                 client.job(name).cancel()
             for _ in range(4):  # so that the writer has had rounds in which to drop their pieces
                 site.wait_for_backup()
@@ -92,7 +101,13 @@ def test_a_redo_on_the_old_disk_voids_the_reports_that_it_lacked(recovered):
 
 
 def test_a_job_that_closed_there_gets_the_others_as_late_reports(recovered):
-    assert recovered.summary["closed_early"] == ["closed", "closed-after-a-redo", "scheduled-closed"]
+    assert recovered.summary["closed_early"] == [
+        "closed",
+        "closed-after-a-redo",
+        "failed",
+        "partial",
+        "scheduled-closed",
+    ]
     assert taken_over(recovered.client, "closed") == [0, 1, 2, 3, 4]
     assert taken_over(recovered.client, "closed-after-a-redo") == [4]
 
@@ -103,6 +118,16 @@ def test_the_draws_that_may_have_been_running_are_unknown(recovered):
     with worker(recovered.site):
         for name in "scheduled", "scheduled-closed-copy":
             assert client.job(name).result(timeout=90).unknown_draws == 6
+
+
+def test_late_reports_come_with_the_failures_and_the_running_draws_that_bear_on_them(recovered):
+    client = recovered.client
+    assert taken_over(client, "failed") == [0]
+    report(client, "failed-copy", [1])
+    assert client.job("failed-copy").result(timeout=90).unknown_draws == 20
+    taken_over(client, "partial")
+    with worker(recovered.site):
+        assert client.job("partial-copy").result(timeout=90).unknown_draws >= 2
 
 
 def test_a_restore_that_adds_no_score_makes_no_draw_unknown(recovered):

@@ -135,6 +135,12 @@ def test_damage_to_a_packs_lengths_costs_only_the_pieces_that_it_hits():
     assert packs.unpack(bytes(8) + packs.pack(pieces)[8:]) == [None, *pieces[1:]]
 
 
+def test_the_remains_of_a_job_that_had_ended_are_not_kept_after_a_loss(series):
+    Replicas().save_by(saver := OpenSaver(series, Replicas()), 1)
+    asyncio.run(saver.keep_all(2, {1}.intersection))
+    assert saver.kept_since(0) == {2}
+
+
 def test_a_writer_whose_clock_is_ahead_expires_nothing(series):
     add_job(series, "job", 10)
     order = keeper.Order("", "n1", [], BackupSettings("/store"), "one")

@@ -99,14 +99,18 @@ def test_reducers_read_the_ledger_while_its_move_waits_for_a_dead_member(tmp_pat
         async with admin.connect([own.config.node(name) for name in ("n1", "n2")], own.config.tls()) as store:
             return await glimpse_tokens(store)
 
+    async def marked():
+        async with admin.connect([own.config.node(name) for name in ("n1", "n3")], own.config.tls()) as store:
+            return [node.name for node in (await store.membership([]))[0].nodes if node.ledger]
+
     with LocalCluster(tmp_path, nodes=4, reducers=1) as own:
         leaked = cli("cluster", "token", "add", own.dir, "leaked").stdout.strip()
         own.kill("n2")
         settle(own, "n1", "n3")
         with subprocess.Popen(command("cluster", "ledger", own.dir, "n1,n2,n4")) as moving:
-            eventually(lambda: own.config.node("n4").ledger)
+            eventually(lambda: "n4" in asyncio.run(marked()))
             moving.kill()
-        assert all(node.ledger for node in own.config.nodes)
+        assert asyncio.run(marked()) == own.names
         assert list(eventually(lambda: asyncio.run(glimpse()))[0]) == ["leaked"]
         cli("cluster", "token", "revoke", own.dir, "leaked")
         for name in "n1", "n3":

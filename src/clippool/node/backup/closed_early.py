@@ -18,6 +18,8 @@ from clippool.node.backup.reach import Reach
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.late import stamps_of
 from clippool.protocol.reports.late_failures import failure_row
+from clippool.protocol.reports.reruns import have_failed
+from clippool.protocol.reports.singles import are_complete, seen_of
 from clippool.protocol.reports.uncounted import uncounted
 from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, Reports
 from clippool.server.open_jobs import ADD_LATE_FORMAT, AddLate
@@ -45,22 +47,34 @@ async def add_late(operator: Operator, now: Reach, entry: Entry, pieces: list[Pi
         shared = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
         has_every_redo &= shared == len(requests)
         late += [some for some in _late_in(entry, own, closed, counted, shared) if some.rows]
+    if failed := _unknown_failures(entry, pieces, closed, counted, adds_reports=bool(late)):
+        rows = (failure_row(0, entry.spec, shard) for shard in failed)  # 0 is the anonymous worker
+        # They go first, so that no `from_job` finds the scores without them.
+        late.insert(0, Reports(b"".join(rows), {0: ""}, len(entry.spec.metric_names) or 1))
     if not late:
         return None if has_every_redo else False
     if now.map.known_format < ADD_LATE_FORMAT:
         return False
-    if entry.spec.task:  # these go first, so that no `from_job` finds the scores without them
-        shards = set(interrupted.may_have_run(entry, pieces)).difference(closed.counted)
-        rows = (failure_row(0, entry.spec, shard) for shard in sorted(shards))  # 0 is the anonymous worker
-        late.insert(0, Reports(b"".join(rows), {0: ""}, late[0].metrics))
     taken = 0
     for node, index in holders:
         with suppress(Unavailable):
-            additions = (
-                AddLate(index, key, entry.nonce, _packed(some, closed)) for some in late if some.rows
-            )
+            additions = (AddLate(index, key, entry.nonce, _packed(some, closed)) for some in late)
             taken += all([await operator.link.call(node, one, bool) for one in additions])
     return has_every_redo and taken >= now.map.placement_of(key).quorum
+
+
+def _unknown_failures(
+    entry: Entry, pieces: list[Piece], closed: Closed, counted: Reports, *, adds_reports: bool
+) -> list[int]:
+    """The shards whose later reports are reruns, though the result does not say so."""
+    layout, failed = Layout.of(entry.spec), np.zeros(entry.spec.shards, bool)
+    if not entry.spec.task:
+        for _, note in interrupted.standings_in(pieces):
+            failed |= have_failed(note.failed, layout.shards)
+    elif adds_reports:  # which are of the draws that ended first
+        failed[interrupted.may_have_run(entry, pieces)] = True
+        failed &= ~are_complete(layout, seen_of(layout, counted.array["shard"]))
+    return np.flatnonzero(failed & ~have_failed(closed.failed or b"", layout.shards)).tolist()
 
 
 async def _export(operator: Operator, holders: list[tuple[Node, int]], key: int) -> PackedJob | None:

@@ -56,6 +56,7 @@ class ClosedSaver:
         self._series, self._operator, self._every_s = series, operator, every_s
         self.damaged_parts: set[str] = set()
         self.amended = Amendments()
+        self.new_results: set[int] = set()  # the jobs that it was first to save, until its user clears them
         self._clean: dict[str, int] = {}  # by part: it has none of the first so many deleted jobs
         self._forget()
 
@@ -182,6 +183,7 @@ class ClosedSaver:
         marks = np.append(marks, interruptions)
         if len(marks):
             self._parts.add(await asyncio.to_thread(parts.add, self._series, data, marks, writer.has_reports))
+        self.new_results.update(marks["key"][~self._keys.has(marks["key"])].tolist())
         self._note_saved(marks)
         self._unsaved = self._unsaved[~np.isin(self._unsaved["key"], keys[is_gone])]
         self._summaries |= dict.fromkeys(ids, copied.summary)

@@ -137,11 +137,14 @@ class OpenSaver:
                 await self._copy_from(reach, name, some, at_ms)
         await self._flush()
 
-    async def keep_all(self, at_ms: int) -> None:
-        """Mark each job as `KEPT`. Call it after `save`."""
+    async def keep_all(self, at_ms: int, have_ended: HaveResults) -> None:
+        """Mark each job as `KEPT`, but for the remains of those that had ended. Call it after `save`."""
         blank, jobs = msgspec.msgpack.encode(([], Note())), {head.piece[:2] for head in self._heads()}
         jobs -= {head.piece[:2] for head in self._heads() if head.piece.replica == KEPT}
-        self._unsaved += [Piece(*job, "standing", KEPT, 0, at_ms, blank) for job in sorted(jobs)]
+        ended = have_ended({key for key, _ in jobs})
+        self._unsaved += [
+            Piece(*job, "standing", KEPT, 0, at_ms, blank) for job in sorted(jobs) if job[0] not in ended
+        ]
         await self._flush()
 
     def kept_since(self, at_ms: float) -> set[int]:

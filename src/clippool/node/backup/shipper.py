@@ -57,7 +57,6 @@ class Shipper:
         self._ledger = LedgerSaver(series, self._closed.amended)
         self._last = series.last_round()
         self._accepted_loss = self._last.accepted_loss
-        self._had_results: set[int] = set()  # the jobs with pieces that had one at the last `tidy`
         self._own_at_ms = 0  # of the last round that this writer recorded
         self._caught_up_at: float | None = None  # when the last round began, if it caught up with a quorum
         checks = {OPEN: self._open.check, CLOSED: self._closed.check, LEDGER: self._ledger.check}
@@ -71,6 +70,7 @@ class Shipper:
         """
         began, before, caught_up_at = time.monotonic(), self._reach, self._caught_up_at
         began_ms = time.time_ns() // 10**6
+        recent, self._closed.new_results = self._closed.new_results, set()
         now = await reach(self._operator.link, self._nodes, before.map if before else None, with_jobs=True)
         at_ms = max(now.no_later(began_ms), self._last.at_ms + 1)  # the last writer's clock may be ahead
         self._reach, self._nodes = now, now.nodes
@@ -83,7 +83,8 @@ class Shipper:
             await self._closed.save(now, may_wait=False)
         await self._open.save(now, at_ms, self._closed.have_results, may_wait=caught_up_at is not None)
         if now.map.accept_loss_before not in (0, self._accepted_loss):
-            await self._open.keep_all(at_ms)
+            recent |= self._closed.new_results
+            await self._open.keep_all(at_ms, lambda keys: self._closed.have_results(keys) - recent)
             self._accepted_loss = now.map.accept_loss_before
         if not (is_whole := await self._closed.save(now, may_wait=caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
@@ -137,9 +138,10 @@ class Shipper:
 
     def _have_ended(self, expired_ms: float, keys: set[int]) -> set[int]:
         """The jobs whose pieces may go. Each waits a round, which shows if a loss was accepted meanwhile."""
-        before, self._had_results = self._had_results, self._closed.have_results(keys)
-        ended = before - self._open.kept_since(expired_ms) if before else before
-        return self._had_results & (ended | (keys & self._closed.amended.deleted.keys()))
+        if not (ended := self._closed.have_results(keys)):
+            return ended
+        waiting = self._closed.new_results | self._open.kept_since(expired_ms)
+        return ended - (waiting - self._closed.amended.deleted.keys())
 
 
 def _tell(progress: Progress) -> None:
