@@ -4,7 +4,9 @@ from random import Random
 
 import pytest
 
+from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
+from clippool.scheduler.workers import standing
 from clippool.scheduler.workers.reputation import BETS, Reputation
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_identities import WithOneOfRed
@@ -35,10 +37,11 @@ def test_probation_finds_the_metric(is_mended):
     assert is_out_after(fleet) != is_mended
 
 
-def test_a_conviction_for_one_team_is_still_checked_for_all():
+def test_a_conviction_for_one_team_is_still_checked_for_all(monkeypatch):
+    """As by a matcher that has read it from the ledger."""
+    monkeypatch.setattr(standing, "Verdict", lambda **fields: Verdict(**fields).with_digests())
     random = Random(0)
     fleet = WithOneOfRed([4] * 5, "rollout", lambda worker, *_: (float(worker and random.random() < 0.7), 1))
-    fleet.verdicts = Digested()
     named = NAMED | {"shards": 700, "groups": {"own-group": [(0, 699)]}}
     fleet.submit(owner="red", rollouts_per_shard=1, **named)
     assert {one.team for one in fleet.run().verdicts.values() if one.worker == "0"} == {"@red", None}
