@@ -9,7 +9,7 @@
 **Fix.** 3800 said that the two cannot be told apart. That holds for one draw, but not for a job's. Machines take draws in proportion to the time spent at each age, and killers die at the ages at which draws end.
 `pooling/own_ends.py` estimates the share of killers from that, and that share of the correction is taken back. A worker's other draws are now marked `cut_short` too, since any of them may be the killer. That is estimator 14.
 
-Biases in standard errors, in the worst of three kinds of score, over 40 to 100 synthetic jobs. Each cell has 0.14 and then now.
+Biases in standard errors, in the worst of three kinds of score, over 40 to 100 synthetic jobs with exact ages. Each cell has 0.14 and then now.
 
 | Draws, share lost, slots a worker | Killers | Half of the deaths | Steady loss of machines | Machines at one age |
 |---|---|---|---|---|
@@ -22,8 +22,18 @@ Biases in standard errors, in the worst of three kinds of score, over 40 to 100 
 
 **What failed.** A chi-square test let machines that went at one age pass for killers, at a bias of 1.0 in costs. The ages' spread now decides that. Weighing killers by their number alone left 0.7 in mixed costs, so they are weighed by their effect.
 
-**The price.** A steady loss sometimes looks like killers, which adds up to 0.1. `clip_bound` grows by the whole correction for such draws, from 0.8 to 3.8 standard errors in the fourth row's passes.
+The first version took ages as exact. On the real scheduler, in virtual time, draws of a second have ages of 0.4 or 1.4 s, and a steady loss passed for killers, at a bias of 0.96. Ages are now compared in whole seconds.
+These are 12 such jobs of 400 draws with a tenth lost, in the worst of three fleets, with an error of about 0.15. Each cell has the whole correction, as in 0.14, and then now.
+
+| A draw's mean length | 0.3 s | 0.8 s | 1.2 s | 2 s | 3 s | 6 s |
+|---|---|---|---|---|---|---|
+| Killers | 1.74, 0.25 | 1.60, 0.30 | 1.22, 0.83 | 1.17, 0.59 | 1.46, 0.30 | 1.41, 0.17 |
+| Steady loss | 0.62, 1.35 | 0.15, 0.84 | 0.27, 0.42 | 0.13, 0.36 | 0.07, 0.19 | 0.19, 0.34 |
+
+In the first column every death comes before the next heartbeat, so the two cannot be told apart. The stand-in is then used, as 0.12 promised and did. A steady loss there needs each machine to go every 3 s.
+
+**The price.** A steady loss sometimes looks like killers, which adds up to 0.1 with exact ages. `clip_bound` grows by the whole correction for such draws, from 0.8 to 3.8 standard errors in the fourth row's passes.
 
 **What cannot be told apart.** If a draw is as likely to end at any age, killers and machines give the same ages. And a draw that hangs until a fixed, ordinary age and then kills sends the reports of one that ran out of memory at that age. The second is assumed. The interval holds both.
 
-**Test.** `tests/pooling/test_crashes.py`.
+**Test.** `tests/pooling/test_crashes.py`, and `tests/known_issues/test_verdicts.py` for brief draws.

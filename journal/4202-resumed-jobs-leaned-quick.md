@@ -7,7 +7,7 @@
 | Cause | Fix |
 |---|---|
 | A running draw's age came from its attempt's saved scores. A copy's earlier draws often do not count, so its draw had no age. That also took away the age of the other copy's | A checkpoint has the length of such draws. It is written when one is held anyway. The oldest copy gives a rollout its age |
-| A draw of twice the longest finished length was taken for hung, and got no age. Before any slow outcome has ended, that is every slow one | Each keeps its age. The estimator sees whether any stand-ins get that old ([4200](4200-draws-that-met-their-own-ends.md)) |
+| A draw of twice the longest finished length was taken for hung, and got no age. Before any slow outcome has ended, that is every slow one | Each keeps its age. The estimator sees whether draws of either job end anywhere near that age ([4200](4200-draws-that-met-their-own-ends.md)) |
 | Ages ended at the last saved watch, though quick scores were saved after it | They run to the end of the last saved draw, by a second at most |
 
 Biases in standard errors, in virtual time. A job has 400 rollouts on 96 slots, and failures take 5 s for a pass's 1 s.
@@ -19,6 +19,9 @@ Biases in standard errors, in virtual time. A job has 400 rollouts on 96 slots, 
 | 8 s | 0.41 ± 0.13 | 0.17 ± 0.05, 60 jobs |
 | 8 s, under `replicate:2` | 1.83 ± 0.18 | 0.15 ± 0.05, 60 jobs |
 | 25 s, under `replicate:2`, with a tenth of the draws hung | 0.61 ± 0.23 | -0.16 ± 0.06, 60 jobs |
+
+**What failed.** At first a draw was hung if hardly any stand-in outlasted it. An independent test, run by a model (`again-draws-quicker-resume-leans-quick`), resumed a job on quicker machines, and it leaned by 4.3 standard errors.
+Hardly any draw of either job may now have ended past half its age. The table is from before that change.
 
 The three fixes were not measured apart, and the run of 3611 was not repeated.
 

@@ -1,8 +1,11 @@
 """Open bugs of the estimator."""
 
+from statistics import mean
+
 import pytest
 
 from benchmarks.lost_draws import World, measure
+from tests.pooling.test_crashes import dated_by_heartbeats
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
@@ -41,3 +44,8 @@ def test_two_waves_leave_no_bias_in_a_large_job_of_two_rollouts_a_task():
 def test_a_new_fleets_first_jobs_have_no_bias_from_its_broken_workers():
     lab = Lab("slow passes", jobs=((30, 4),) * 8, slow=0, broken=6, preempted=0, crashed=0)
     assert abs(lab.run(0).bias) < 0.25
+
+
+@known("between two heartbeats, a machine that goes looks like a draw that killed it as it ended")
+def test_a_steady_loss_of_machines_leaves_no_bias_in_draws_that_are_briefer_than_a_heartbeat():
+    assert abs(mean(dated_by_heartbeats(seed, 0.3, at_ends=False) for seed in range(10))) < 0.006

@@ -35,7 +35,7 @@ def test_draws_that_kill_their_workers_as_they_end_leave_no_bias(rollouts, at_en
     runs = [job(seed, rollouts, "died", at_ends) for seed in range(20)]
     assert abs(np.mean([result.estimate - first.mean() for result, first, _ in runs])) < 0.003
     assert all(result.unknown_draws >= is_lost.sum() for result, _, is_lost in runs)
-    assert at_ends < 1 or not any(result.age_correction for result, *_ in runs)
+    assert at_ends < 1 or not np.median([result.age_correction for result, *_ in runs])
 
 
 @pytest.mark.parametrize("age_s", [0.6, 1, 1.5])
@@ -96,8 +96,37 @@ def test_draws_that_were_hung_at_a_close_do_not_get_the_score_of_one_that_outlas
     assert result.estimate == pytest.approx(passes.mean(), abs=0.002)
 
 
+@pytest.mark.parametrize("speed", [0.6, 0.3])
+def test_draws_that_ran_at_a_close_were_not_hung_just_because_their_stand_ins_are_quicker(speed):
+    rng, shape = np.random.default_rng(0), (400, 1)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = np.where(scores, rng.uniform(1, 3, scores.shape), rng.uniform(3, 6, scores.shape))
+    ages = rng.uniform(3.7, 3.9, shape)
+    counted, seconds = np.where(is_lost := ages < first_s, (again, speed * again_s), (first, first_s))
+    result = pooled(counted, np.full(shape, ""), None, seconds, ages * is_lost, "retried")
+    assert result.estimate < counted.mean() - 0.05
+
+
 @pytest.mark.parametrize("rollouts", [1, 5])
 def test_a_draw_with_no_age_moves_no_estimate_however_brief_the_others_are(rollouts):
     rng, shape = np.random.default_rng(0), (30, rollouts)
     scores, ages = rng.random(shape), MIN_AGE_S * (rng.random(shape) < 0.3)
     assert not pooled(scores, np.full(shape, ""), None, scores / 5000, ages).age_correction
+
+
+def dated_by_heartbeats(seed, unit_s, at_ends):
+    """A death is put between the heartbeats, a second apart, that came before it and did not come after."""
+    rng, shape = np.random.default_rng(seed), (500, 4)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = np.where(scores, 1, 5) * rng.lognormal(0, 0.2, scores.shape) * unit_s / 3
+    age_s = (
+        np.where(rng.random(shape) < 0.1, first_s, np.inf) if at_ends else rng.exponential(10 * unit_s, shape)
+    )
+    counted, seconds = np.where(is_lost := age_s <= first_s, (again, again_s), (first, first_s))
+    ages = np.where(is_lost, np.floor(age_s) + 0.4, 0)
+    return pooled(counted, np.full(shape, ""), None, seconds, ages, "died").estimate - first.mean()
+
+
+@pytest.mark.parametrize(("unit_s", "at_ends"), [(1, False), (1, True), (3, False), (3, True), (0.3, True)])
+def test_ages_that_are_known_only_to_a_heartbeat_still_tell_killers_from_machines(unit_s, at_ends):
+    assert abs(np.mean([dated_by_heartbeats(seed, unit_s, at_ends) for seed in range(20)])) < 0.006

@@ -6,7 +6,7 @@ show which, but their ages together do.
 - Machines that go at a steady rate take draws in proportion to the time that draws spend at each age.
   Draws that kill their workers as they end do so at the ages at which draws end.
 - A draw that was running at its job's close had an age that draws reach, so some stand-ins get that old too.
-  If it was hung, hardly any does.
+  If it was hung, hardly any draw of either job ends anywhere near that age.
 
 Everything here is rational arithmetic or a square root, which all processors round alike.
 """
@@ -23,8 +23,10 @@ from clippool.pooling.survey import fade
 ERRORS, MAX_MARGIN = 1.5, 0.4  # a share so near to none, or to the most that is possible, is taken as that
 AGE_ERROR = 0.05  # the share of killers that errors in the ages can feign
 ONE_AGE = 0.2  # of the spread of the lengths. From twice that, ages are not those of one moment
+BRIEF_S = 0.5  # draws of this mean length end between heartbeats, so each death is taken to have a killer
 MAX_EFFECT = 4.0  # of correcting a killer, over that of correcting a draw that a machine took
-FEW_LONG = 0.25  # of the stand-ins that should outlast their lost draws. From twice that, none was hung
+HUNG = 2.0  # times the length that hardly any finished draw reaches, since a later job may run quicker
+FEW_LONG = 0.25  # hardly any: of the stand-ins that should outlast their lost draws
 
 
 def share_of_own_ends(stand_ins: StandIns) -> float:
@@ -40,16 +42,13 @@ def share_of_own_ends(stand_ins: StandIns) -> float:
         share = _killers(ages, deaths / len(ages), finished, lives)
         weighted = share * _effect_of_killers(stand_ins)
         found += len(ages) * weighted / (weighted + 1 - share)
-    if count(was_running := in_doubt & draws.was_running):
-        found += count(was_running) * _hung(
-            lost.age_s[was_running], draws.stand_in_seconds[was_running], lives
-        )
+    found += _hung(lost.age_s[in_doubt & draws.was_running], finished, lives)
     return found / max(count(in_doubt), 1)
 
 
 def _band(seconds: Floats) -> Ints:
-    """The bands of age grow by a factor of the root of 2."""
-    found: Ints = np.frexp(np.square(np.maximum(seconds, MIN_AGE_S) / MIN_AGE_S))[1] - 1
+    """The bands of age grow by the root of 2. They are whole seconds, since heartbeats date a death."""
+    found: Ints = np.frexp(np.square(np.floor(seconds)))[1]
     return found
 
 
@@ -64,7 +63,7 @@ def _killers(ages: Floats, most: float, finished: Floats, lives: Floats) -> floa
     It is `most` if each death had such a draw. `lives` has the lengths and ages of all draws.
     """
     bands = int((band := _band(lives))[-1]) + 1
-    edges = np.append(0, MIN_AGE_S * np.sqrt(np.ldexp(1.0, np.arange(1, bands + 1))))
+    edges = np.append(0, np.ceil(np.sqrt(np.ldexp(1.0, np.arange(bands)))))
     time_s = (len(lives) - np.bincount(band).cumsum()) * np.diff(edges) + np.bincount(
         band, lives - edges[band]
     )
@@ -78,7 +77,7 @@ def _killers(ages: Floats, most: float, finished: Floats, lives: Floats) -> floa
     share = most * (1 - fade(share, low, max((most - margin) / low, 1.5)))
     if len(ages) >= WITNESSES:  # machines that go together take draws that began together at one age
         share *= 1 - fade(_spread(ages), ONE_AGE * _spread(finished) + TINY, 2.0)
-    return float(share)
+    return float(share + (most - share) * fade(total(finished) / len(finished), BRIEF_S, 1.5))
 
 
 def _effect_of_killers(stand_ins: StandIns) -> float:
@@ -96,9 +95,8 @@ def _effect_of_killers(stand_ins: StandIns) -> float:
     return min(max(abs(of_killer) / (abs(of_steady) + TINY), 1 / MAX_EFFECT), MAX_EFFECT)
 
 
-def _hung(ages: Floats, again_s: Floats, lives: Floats) -> float:
-    """The share of the draws that ran at these ages that were hung, if their stand-ins ran for `again_s`."""
-    expected = total((1 - lives.searchsorted(ages) / len(lives)) * (again_s > 0)) + TINY
-    outlasting = count(again_s >= ages)
-    is_clear = 1 - fade(expected - outlasting, math.sqrt(expected), 2.0)
-    return float(fade(outlasting, FEW_LONG * expected, 2.0) * is_clear)
+def _hung(ages: Floats, finished: Floats, lives: Floats) -> float:
+    """How many of the draws that ran at these ages were hung. The other two are as in `_killers`."""
+    expected = total(1 - lives.searchsorted(ages) / len(lives)) + TINY  # stand-ins that outlast them
+    near = len(finished) - finished.searchsorted(ages / HUNG)
+    return total(fade(near, FEW_LONG * expected, 2.0))
