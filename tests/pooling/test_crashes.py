@@ -96,6 +96,33 @@ def test_draws_that_were_hung_at_a_close_do_not_get_the_score_of_one_that_outlas
     assert result.estimate == pytest.approx(passes.mean(), abs=0.002)
 
 
+@pytest.mark.parametrize("one_outlasts", [False, True])
+def test_a_hung_group_keeps_its_stand_ins_while_a_slow_one_beside_it_is_corrected(one_outlasts):
+    rng, shape, is_slow = np.random.default_rng(0), (1200, 1), np.arange(1200)[:, None] >= 600
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = (
+        np.where(scores, 0.2, 0.6) * np.where(is_slow, 8, 1) * rng.uniform(0.8, 1.2, scores.shape)
+    )
+    ages = rng.uniform(3.5, 3.7, shape) * np.where(is_slow, first == 0, rng.random(shape) < 0.4)
+    counted, seconds = np.where(ages > 0, (again, again_s), (first, first_s))
+    seconds[np.flatnonzero((ages == 0) & (first == 0))[0]] += 5 * one_outlasts
+    result = pooled(counted, np.full(shape, ""), None, seconds, ages, "retried", groups=is_slow[:, 0] * 1)
+    quick, slow = (one.estimate for one in result.by_group.values())
+    assert (quick, slow) == pytest.approx((counted[:600].mean(), first[600:].mean()), abs=0.01)
+
+
+@pytest.mark.parametrize("cause", ["retried", "died"])
+@pytest.mark.parametrize("shape", [(100, 1), (2000, 1), (2000, 2)])
+def test_long_stand_ins_are_the_heirs_if_every_slow_first_draw_was_cut_short(cause, shape):
+    rng = np.random.default_rng(0)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = np.where(scores, 1.6, 4.8) * rng.uniform(0.8, 1.2, scores.shape)
+    ages = rng.uniform(3.5, 3.7, shape) * (first == 0)
+    counted, seconds = np.where(ages > 0, (again, again_s), (first, first_s))
+    result = pooled(counted, np.full(shape, ""), None, seconds, ages, cause)
+    assert result.estimate == pytest.approx(first.mean(), abs=0.01)
+
+
 @pytest.mark.parametrize("speed", [0.6, 0.3])
 def test_draws_that_ran_at_a_close_were_not_hung_just_because_their_stand_ins_are_quicker(speed):
     rng, shape = np.random.default_rng(0), (400, 1)

@@ -26,6 +26,7 @@ estimate moves to the correction that leaves them their stand-ins.
 """
 
 import math
+from collections.abc import Callable
 from copy import copy
 from functools import cached_property, partial, reduce
 
@@ -48,6 +49,8 @@ MANY_REPORTS = 1024  # a job is large from here, where the tasks of the preempte
 FEW_ROLLOUTS = 4.0  # a report of n more counts as (4 / n) ** 2 of one, as the bias in standard errors falls
 NO_HEIRS = 0.1  # where U sets in too: the weight that only E leaves unknown, over that of the long stand-ins
 HEADROOM = 3.0  # with no range, a whole report's value may be this times as far out as three reports show
+
+Parts = list[tuple[Floats, Found]]  # each with its share, which may differ by group
 
 
 class Ages:
@@ -102,7 +105,7 @@ class Ages:
         return failed, tasks("doubted", lost.in_doubt) if count(has_failed != lost.in_doubt) else failed
 
     @cached_property
-    def _own_ends(self) -> float:
+    def _own_ends(self) -> Floats:
         return share_of_own_ends(self.stand_ins)
 
     @cached_property
@@ -250,25 +253,32 @@ class _Blend:
         self._apart = np.ptp([one.of_group for one in self._all], axis=0) * judge.reports.groups.sum(weights)
         self._even = self._share_of_even(stand_ins, even, uneven[0], weights) if len(tasks) > 1 else 1.0
         slope = uneven[0].slope(uneven[1]) if len(uneven) > 1 and self._even < 1 else 1.0
-        self._parts = [(self._even, even), ((1 - self._even) * slope, uneven[0])]
+        self._parts: Parts = [(self._even, even), ((1 - self._even) * slope, uneven[0])]
         self._parts.append(((1 - self._even) * (1 - slope), uneven[-1]))
-        self._both = [(self._even, even), (1 - self._even, uneven[0])]
-        self._weight = judge.reports.groups.sum(weights)
+        self._both: Parts = [(self._even, even), (1 - self._even, uneven[0])]
+        self._groups, self._weight = judge.reports.groups, judge.reports.groups.sum(weights)
+
+    def _by_group(self, parts: Parts, figure: Callable[[Found], Floats]) -> Floats:
+        return sum(share * figure(one) for share, one in parts if np.any(share))
+
+    def _by_report(self, parts: Parts, figure: Callable[[Found], Floats]) -> Floats:
+        each = self._groups.each
+        return sum(
+            (each(share) if np.ndim(share) else share) * figure(one) for share, one in parts if np.any(share)
+        )
 
     @property
     def of_group(self) -> Floats:
-        return sum(share * one.of_group for share, one in self._parts if share)
+        return self._by_group(self._parts, lambda one: one.of_group)
 
     @property
     def influence(self) -> Floats:
-        return sum(share * one.influence for share, one in self._parts if share)
+        return self._by_report(self._parts, lambda one: one.influence)
 
-    def mixed(self, other: "_Blend", part: float) -> "_Blend":
-        """With that part of the `other`. A neighbour may take any other part."""
+    def mixed(self, other: "_Blend", part: Floats) -> "_Blend":
+        """With that part of the `other` in each group. A neighbour may take any other part."""
 
-        def joined(
-            own: list[tuple[float, Found]], more: list[tuple[float, Found]]
-        ) -> list[tuple[float, Found]]:
+        def joined(own: Parts, more: Parts) -> Parts:
             kept = [((1 - part) * share, one) for share, one in own]
             return kept + [(part * share, one) for share, one in more]
 
@@ -285,7 +295,11 @@ class _Blend:
         long = weights * tasks.is_used * (tasks.censored - uneven.tasks.censored) / tasks.n
         if count(long) < WITNESSES:
             return 1.0
-        no_heirs = total(weights * (even.unknown.listed - uneven.unknown.listed)) / (total(long) + TINY)
+        more = (
+            even.unknown.listed - uneven.unknown.listed,
+            even.failed_with_no_heir - uneven.failed_with_no_heir,
+        )
+        no_heirs = max(total(weights * own) for own in more) / (total(long) + TINY)
         long = long / (total(long) + TINY)
         share = fade(no_heirs, max(NO_HEIRS, UNEVEN_ERRORS * math.sqrt(total(long * long))), 2.0)
         if count(long := long * stand_ins.is_kind[WHOLE]) >= WITNESSES:
@@ -298,15 +312,14 @@ class _Blend:
         return float(share * min(alike for alike, _ in even.unlike) if tasks.is_large else share)
 
     def noise(self) -> Floats:
-        return sum(share * one.noise() for share, one in self._both if share)
+        return self._by_report(self._both, Found.noise)
 
     def doubt(self) -> Floats:
-        return sum(share * one.doubt() for share, one in self._both if share)
+        return self._by_group(self._both, Found.doubt)
 
     def added_to(self, unknown: Unknown) -> Unknown:
-        listed, assumed = (
-            sum(share * one.unknown[field] for share, one in self._parts if share) for field in (0, 1)
-        )
+        listed = self._by_report(self._parts, lambda one: one.unknown.listed)
+        assumed = self._by_report(self._parts, lambda one: one.unknown.assumed)
         return unknown._replace(listed=unknown.listed + listed, assumed=unknown.assumed + assumed)
 
     def sensitivity(self, narrowest: Floats, widest: Floats) -> Sensitivity:

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from clippool.pooling import own_ends
 from clippool.pooling.correction import Sensitivity, Unknown
 from clippool.pooling.kaplan_meier import (
     ANY,
@@ -81,15 +82,20 @@ class Found:
             crossing = (tasks.gain[last] - tasks.weight[last]) * ~is_whole
             self._shift -= self._sum(own, crossing * self._others) / tasks.n
 
-        stratum = 2 * np.arange(len(groups.present)).repeat(groups.counts)[own] + kind[own]
+        group = np.arange(len(groups.present)).repeat(groups.counts)
+        stratum = 2 * group[own] + kind[own]
         is_new_block = (np.diff(reports.shard[own] // BLOCK_SHARDS, prepend=0) != 0) | (
             np.diff(stratum // 2, prepend=0) != 0
         )
         claim = tasks.favour * np.where(is_whole, survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
-        # A failed draw that outlasted every finished one most likely hung, so it keeps its stand-in's score.
+        # A failed draw that has most likely hung keeps its stand-in's score.
         timed = tasks.timed
         has_hung = timed.has_failed[last] & timed.is_censored[last]
-        has_hung &= timed.seconds[last] > timed.seconds[~timed.passes_on].max(initial=0)
+        if count(has_hung):
+            ended = stand_ins.timed.only(
+                ~stand_ins.timed.passes_on
+            )  # with the long stand-ins, which E censors
+            has_hung &= own_ends.has_hung(group[own], timed.seconds[last], group[ended.report], ended.seconds)
         claim = claim * ~has_hung
         self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
         crowd = np.full((len(groups.present), len(KINDS)), np.inf)  # a whole report is alone from the start
@@ -150,6 +156,11 @@ class Found:
         crossing = excess * (base + passed.value) + passed.left_over * (base + passed.guess)
         assumed = within * filled_with + self._of_report(crossing)
         return Unknown(listed * tasks.is_used, assumed * tasks.is_used)
+
+    @property
+    def failed_with_no_heir(self) -> Floats:
+        """As a share of each report. `unknown` does not show it, since that has all failed draws."""
+        return self._of_report(self._passed.left_over * self.tasks.timed.has_failed[self.tasks.last])
 
     @cached_property
     def _given(self) -> Floats:

@@ -12,11 +12,13 @@ Everything here is rational arithmetic or a square root, which all processors ro
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from clippool.model.censoring import MIN_AGE_S
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, count, total
+from clippool.pooling.kaplan_meier import length_keys
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, total
 from clippool.pooling.stand_ins import StandIns
 from clippool.pooling.survey import fade
 
@@ -29,21 +31,58 @@ HUNG = 2.0  # times the length that hardly any finished draw reaches, since a la
 FEW_LONG = 0.25  # hardly any: of the stand-ins that should outlast their lost draws
 
 
-def share_of_own_ends(stand_ins: StandIns) -> float:
-    """Of the correction for the draws that are `in_doubt`, the part that is for those that met their ends."""
-    draws = stand_ins.rollouts.draws
-    lost, finished = draws.every, np.concatenate([draws.whole_seconds, draws.slot_seconds]).astype(float)
-    finished, is_aged = np.sort(finished[finished > 0]), lost.age_s > MIN_AGE_S
-    lives = np.sort(np.append(finished, lost.age_s[is_aged]))
-    # One that outlasted every finished draw has most likely hung, and keeps its stand-in in any case.
-    in_doubt, found = lost.in_doubt & is_aged & (lost.age_s <= finished.max(initial=0)), 0.0
+class _Lengths(NamedTuple):
+    """Of some draws, in the order of their groups and then of their lengths."""
+
+    group: Ints
+    seconds: Floats
+
+    @classmethod
+    def of(cls, group: Ints, seconds: Floats) -> "_Lengths":
+        """Leaves out those of the group -1, and those whose lengths say nothing."""
+        at = ((group >= 0) & (seconds > MIN_AGE_S)).nonzero()[0]
+        at = at[length_keys(group[at], seconds[at]).argsort(kind="stable")]
+        return cls(group[at], seconds[at].astype(float))
+
+    def reaching(self, group: Ints, seconds: Floats) -> Ints:
+        """How many of each of these groups ran so long."""
+        keys = length_keys(self.group, self.seconds)
+        return self.group.searchsorted(group, "right") - keys.searchsorted(length_keys(group, seconds))
+
+
+def has_hung(group: Ints, age_s: Floats, finished_group: Ints, finished_s: Floats) -> Mask:
+    """Which of these draws outlasted every finished one, or by far all of their groups'."""
+    longest = np.zeros(max(group.max(initial=0), finished_group.max(initial=0)) + 1, finished_s.dtype)
+    np.maximum.at(longest, finished_group, finished_s)
+    found: Mask = age_s > np.minimum(HUNG * longest[group], longest.max())
+    return found
+
+
+def share_of_own_ends(stand_ins: StandIns) -> Floats:
+    """By group: of the correction for the draws `in_doubt`, the part for those that met their own ends."""
+    draws, reports = stand_ins.rollouts.draws, stand_ins.rollouts.reports
+    lost, groups, group = draws.every, len(reports.groups.present), np.full(len(draws.slots), -1)
+    group[reports.rows] = np.arange(groups).repeat(reports.groups.counts)
+    finished = _Lengths.of(
+        np.append(group, group[draws.slot_report]), np.append(draws.whole_seconds, draws.slot_seconds)
+    )
+    group = group[lost.owner]
+    lives = _Lengths.of(np.append(finished.group, group), np.append(finished.seconds, lost.age_s))
+    # One that has hung keeps its stand-in in any case.
+    in_doubt = (
+        lost.in_doubt & (group >= 0) & (lost.age_s > MIN_AGE_S) & ~has_hung(group, lost.age_s, *finished)
+    )
+    in_death, was_running = (
+        _Lengths.of(group[own], lost.age_s[own])
+        for own in (in_doubt & ~draws.was_running, in_doubt & draws.was_running)
+    )
+    found: Floats = np.bincount(was_running.group, _hung(was_running, finished, lives), groups)
     if deaths := count(in_doubt & draws.was_blamed):
-        ages = np.sort(lost.age_s[in_doubt & ~draws.was_running])
-        share = _killers(ages, deaths / len(ages), finished, lives)
+        share = _killers(in_death, deaths / len(in_death.group), finished, lives)
         weighted = share * _effect_of_killers(stand_ins)
-        found += len(ages) * weighted / (weighted + 1 - share)
-    found += _hung(lost.age_s[in_doubt & draws.was_running], finished, lives)
-    return found / max(count(in_doubt), 1)
+        found = found + np.bincount(in_death.group, None, groups) * weighted / (weighted + 1 - share)
+    found = found / np.maximum(np.bincount(group[in_doubt], None, groups), 1)
+    return found if reports.groups.several else float(found[0])
 
 
 def _band(seconds: Floats) -> Ints:
@@ -52,23 +91,27 @@ def _band(seconds: Floats) -> Ints:
     return found
 
 
-def _spread(ascending: Floats) -> float:
+def _spread(seconds: Floats) -> float:
+    ascending = np.sort(seconds)
     low, high = ascending[len(ascending) // 10], ascending[-1 - len(ascending) // 10]
     return float((high - low) / (high + low))
 
 
-def _killers(ages: Floats, most: float, finished: Floats, lives: Floats) -> float:
-    """The share of the draws that were lost at these ages that killed their workers as they ended.
+def _killers(lost: _Lengths, most: float, finished: _Lengths, lives: _Lengths) -> float:
+    """The share of these lost draws that killed their workers as they ended.
 
-    It is `most` if each death had such a draw. `lives` has the lengths and ages of all draws.
+    It is `most` if each death had such a draw. `lives` has all draws. Each group weighs as its losses do.
     """
-    bands = int((band := _band(lives))[-1]) + 1
+    ages, groups = lost.seconds, int(lives.group[-1]) + 1
+    weight = np.bincount(lost.group, None, groups) / len(ages)
+    each_life = (weight / (np.bincount(lives.group, lives.seconds) + TINY))[lives.group]
+    each_end = (weight / np.maximum(np.bincount(finished.group, None, groups), 1))[finished.group]
+    bands = int((band := _band(lives.seconds)).max()) + 1
     edges = np.append(0, np.ceil(np.sqrt(np.ldexp(1.0, np.arange(bands)))))
-    time_s = (len(lives) - np.bincount(band).cumsum()) * np.diff(edges) + np.bincount(
-        band, lives - edges[band]
-    )
-    steady = time_s / total(time_s)
-    ending, seen = (np.bincount(_band(own), None, bands) / len(own) - steady for own in (finished, ages))
+    older = np.append(np.bincount(band, each_life)[:0:-1].cumsum()[::-1], 0)
+    steady = older * np.diff(edges) + np.bincount(band, each_life * (lives.seconds - edges[band]))
+    ending = np.bincount(_band(finished.seconds), each_end, bands) - steady
+    seen = np.bincount(_band(ages), None, bands) / len(ages) - steady
     slope = ending / (steady + most / 2 * ending + TINY)  # of the log-likelihood, midway from none to `most`
     information = total(slope * ending) + TINY
     share, error = total(slope * seen) / information, 1 / math.sqrt(information * len(ages))
@@ -76,8 +119,8 @@ def _killers(ages: Floats, most: float, finished: Floats, lives: Floats) -> floa
     low = max(margin, AGE_ERROR, error * (1 - most))
     share = most * (1 - fade(share, low, max((most - margin) / low, 1.5)))
     if len(ages) >= WITNESSES:  # machines that go together take draws that began together at one age
-        share *= 1 - fade(_spread(ages), ONE_AGE * _spread(finished) + TINY, 2.0)
-    return float(share + (most - share) * fade(total(finished) / len(finished), BRIEF_S, 1.5))
+        share *= 1 - fade(_spread(ages), ONE_AGE * _spread(finished.seconds[each_end > 0]) + TINY, 2.0)
+    return float(share + (most - share) * fade(total(each_end * finished.seconds), BRIEF_S, 1.5))
 
 
 def _effect_of_killers(stand_ins: StandIns) -> float:
@@ -95,8 +138,8 @@ def _effect_of_killers(stand_ins: StandIns) -> float:
     return min(max(abs(of_killer) / (abs(of_steady) + TINY), 1 / MAX_EFFECT), MAX_EFFECT)
 
 
-def _hung(ages: Floats, finished: Floats, lives: Floats) -> float:
-    """How many of the draws that ran at these ages were hung. The other two are as in `_killers`."""
-    expected = total(1 - lives.searchsorted(ages) / len(lives)) + TINY  # stand-ins that outlast them
-    near = len(finished) - finished.searchsorted(ages / HUNG)
-    return total(fade(near, FEW_LONG * expected, 2.0))
+def _hung(running: _Lengths, finished: _Lengths, lives: _Lengths) -> Floats:
+    """For each draw that ran at its job's close, how surely it was hung."""
+    group, age_s = running
+    outlasting = np.bincount(group, lives.reaching(group, age_s) / lives.reaching(group, 0 * age_s))
+    return fade(finished.reaching(group, age_s / HUNG), FEW_LONG * outlasting[group] + TINY, 2.0)
