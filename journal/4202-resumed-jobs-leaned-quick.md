@@ -9,7 +9,7 @@
 | A running draw's age came from its attempt's saved scores. A copy's earlier draws often do not count, so its draw had no age. That also took away the age of the other copy's | A checkpoint has the length of such draws. It is written when one is held anyway. The oldest copy gives a rollout its age |
 | A draw of twice the longest finished length was taken for hung, and got no age. Before any slow outcome has ended, that is every slow one | Each keeps its age. The estimator sees whether draws of either job end anywhere near that age ([4200](4200-draws-that-met-their-own-ends.md)) |
 | With one rollout a shard, only first draws were heirs. If no slow one had finished, the running draws had none, and kept their stand-ins | Long stand-ins are then the heirs, as for preemption |
-| Ages ended at the last saved watch, though quick scores were saved after it | They run to the end of the last saved draw, by a second at most |
+| Ages ended at the last saved watch, though quick scores were saved after it | They run to the end of the last saved draw, but not past the time at which the next watch was due |
 
 Biases in standard errors, in virtual time. A job has 400 rollouts on 96 slots, and failures take 5 s for a pass's 1 s.
 
@@ -23,6 +23,7 @@ Biases in standard errors, in virtual time. A job has 400 rollouts on 96 slots, 
 
 **What failed.** At first a draw was hung if hardly any stand-in outlasted it. An independent test, run by a model (`again-draws-quicker-resume-leans-quick`), resumed a job on quicker machines, and it leaned by 4.3 standard errors.
 Hardly any draw of either job may now have ended past half its age. The same test (`again-draws-hung-suite-scored-as-slow`) hung a quick group beside a slow one, whose lengths made those ages look ordinary. Each group is now judged by itself.
+Ages at first ran on to the latest start of any attempt, by up to a second. In a run like that of 3611, 61 resumed jobs then leaned to slow outcomes, by 0.03 to 0.36 in three seeds.
 The table is from before those changes.
 
 The fixes were not measured apart, and the run of 3611 was not repeated.

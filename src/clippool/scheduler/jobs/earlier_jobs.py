@@ -17,8 +17,7 @@ from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.shards import Shards
 from clippool.scheduler.jobs.slices import Work, each_in_slices
-from clippool.scheduler.jobs.watching import NO_WATCH, Watch
-from clippool.wire.work import MAX_BEAT_S
+from clippool.scheduler.jobs.watching import NO_WATCH, Watch, allowed_error_s
 
 DECODE_WEIGHT = 10  # of a checkpoint in a slice, beside its shard's rollouts
 
@@ -29,8 +28,8 @@ class EarlierJobs:
         self._watches: dict[int, Watch] = {}  # the last, by job key
 
     def read(self, saved: Saved) -> Work:
-        """A job went on saving scores after its last watch, so its draws were watched until those ended."""
-        saved_until_s = dict[int, float]()
+        """A job went on saving scores until its next watch was due, so its draws were watched that long."""
+        saved_until_s, lengths = dict[int, float](), list[float]()
 
         def note(index: int) -> None:
             checkpoint = checkpoints.decode(saved.checkpoints[index][1])
@@ -38,12 +37,16 @@ class EarlierJobs:
             if checkpoint.watch and checkpoint.watch.until_s > last.until_s:
                 self._watches[key] = checkpoint.watch
             counted = {one.rollout: one for one in saved.rollouts.get(index, ())}
-            starts = (accounting.last_start(counted, each)[1] for each in checkpoint.attempts)
-            saved_until_s[key] = max([saved_until_s.get(key, 0), *starts])
+            for each in checkpoint.attempts:
+                rollout, start_s = accounting.last_start(counted, each)
+                if rollout > max(each.first, each.passed_to):
+                    saved_until_s[key] = max(saved_until_s.get(key, 0), start_s)
+                    lengths.append(counted[rollout - 1].seconds or 0)
 
         yield from each_in_slices([*saved.checkpoints], note, DECODE_WEIGHT + self._shards.rollouts)
+        due_s = allowed_error_s(sum(lengths) / max(len(lengths), 1))
         for key, watch in self._watches.items():
-            until_s = min(max(saved_until_s[key], watch.until_s), watch.until_s + MAX_BEAT_S)
+            until_s = min(max(saved_until_s.get(key, 0), watch.until_s), watch.until_s + due_s)
             self._watches[key] = replace(watch, until_s=until_s)
 
     def left_by(self, shard: OpenShard, attempts: Sequence[Listed], job_key: int) -> Iterator[LostDraw]:
