@@ -15,7 +15,7 @@
 
 One more job was not judged, since a node was killed in the middle of its answer to the test's own client. No `attempt` repeated.
 
-**Resumed jobs.** The 61 among the 337 leaned to slow outcomes by 0.19 ± 0.09, where those of entry 3611 had leaned to quick ones by 0.46. None had the doubt `workers_differ`.
+**Resumed jobs.** The 61 among the 337 leaned to slow outcomes by 0.19 ± 0.09, where those of entry 3611 had leaned to quick ones by 0.46. The change of entry 4006 had not yet been undone.
 
 **Unlisted reruns.** Of 15,452 counted draws that were not their rollouts' first, 46 began over 0.5 s after another and listed no loss. Entry 3611 had 1,219.
 In 45, two copies ran side by side under `replicate:2`, within 5 s of a node's pause, cut or loss. The manual allows that order just after a move. In one, the earlier draw seems to have been a backup's replay of a rollout whose worker was then banned.

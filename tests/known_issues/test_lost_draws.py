@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tests.scheduler.agents import AgentFleet, result_of
+from tests.scheduler.test_charges import resumed_on_a_new_fleet
 from tests.scheduler.test_late_orders import second_report
 from tests.scheduler.test_slow_host import LATE, beside
 
@@ -37,3 +38,9 @@ def test_draws_that_kill_their_workers_at_one_moment_are_unknown():
 @known("a host that has never heard a worker cannot tell its late assignment from its late news")
 def test_a_copy_that_began_first_counts_on_a_host_that_is_new_to_the_workers():
     assert second_report((5, 5), "assignment", 0.8, first_host="4", redundancy="replicate:2").values[0] == 1
+
+
+@known("the old fleet answers only for its quick outcomes, since stand-ins are charged to their own workers")
+def test_identical_workers_do_not_differ_after_a_resume():
+    doubts = resumed_on_a_new_fleet(lambda _: 0.5, at=3.7).doubts
+    assert [doubt.cause for doubt in doubts] == ["redrawn"]

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from clippool.model import limits
-from clippool.model.censoring import has_age, with_first_loser
+from clippool.model.censoring import with_first_loser
 from clippool.model.folding import CountedDraw, Folded, fold, losers_in
 from clippool.model.provenance import (
     CENSORING_CAUSES,
@@ -36,15 +36,6 @@ def without(ranges: Sequence[Range], first: int, end: int) -> list[Range]:
         return list(ranges)
     parts = (part for low, high in ranges for part in ((low, min(high, first)), (max(low, end), high)))
     return [(low, high) for low, high in parts if low < high]
-
-
-def _cut_off_worker(lost: Sequence[LostDraw]) -> tuple[str, str] | None:
-    """The first whose draw went with its job or its scheduler. It is charged as a preempted one would be."""
-    if any(loss.cause in CENSORING_CAUSES and has_age(loss) for loss in lost):
-        return None  # before format 12, `dealt_to` says whose that age is
-    return next(
-        (one.lost_by for one in lost if one.lost_by and one.cause in ("retried", "unaccounted")), None
-    )
 
 
 class Earliest(NamedTuple):
@@ -313,7 +304,6 @@ class OpenShard:
         info, first = by.worker.info, self._dealt_first(rollout, by) if lost and draw else by
         carried = (loss for _, loss in self.carried.of(rollout) if loss.cause in CENSORING_CAUSES)
         loser = next((loss.lost_by for loss in carried if loss.lost_by), None)
-        loser = loser or (first.subject if first is not by else _cut_off_worker(lost))
         return ReportedRollout(
             job,
             self.index,
@@ -327,7 +317,7 @@ class OpenShard:
             tuple(lost),
             team=info.team or "",
             token=info.token,
-            dealt_to=loser,
+            dealt_to=loser or (first.subject if first is not by else None),
         )
 
     def fold(
