@@ -1,6 +1,7 @@
 """Inspect's work before a sample's solver, or after its last score, is no part of that rollout."""
 
 import asyncio
+import signal
 import time
 from contextvars import copy_context
 from dataclasses import replace
@@ -17,9 +18,10 @@ from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
 import clippool.inspect
 from clippool.inspect.feeding import Feeder
 from clippool.model.preparing import is_of_set_up
-from tests.harnesses.agent import MODEL, options
+from tests.harnesses.agent import MODEL, noted, options
 from tests.harnesses.test_inspect_options import task_with
 from tests.harnesses.test_inspect_workers import first_rollout
+from tests.worker.crew import wait_for
 
 pytestmark = pytest.mark.integration
 
@@ -124,3 +126,15 @@ def test_a_declared_score_cannot_replace_an_earlier_epochs_pass(raises_in):
     with pytest.raises(RuntimeError) as raised:
         asyncio.run(run(first_rollout(run)))
     assert is_of_set_up(raised.value) == (raises_in == 2)
+
+
+def test_ctrl_c_ends_a_run_in_progress_as_it_ends_any_program(name, start, tmp_path):
+    (tmp_path / "live.py").write_text(
+        "import signal, tests.harnesses.agent as agent\n"
+        "signal.signal(signal.SIGINT, signal.default_int_handler)\n"  # a shell's background job ignores it
+        f"agent.run(agent.task(), {name!r})"
+    )
+    running = start("live", STALLS_AT="1")
+    wait_for(lambda: len(noted("started")) > 1)
+    running.send_signal(signal.SIGINT)
+    assert running.wait(90) in (-signal.SIGINT, 128 + signal.SIGINT)
