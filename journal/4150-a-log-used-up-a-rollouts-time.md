@@ -11,3 +11,5 @@ Two faults with one cause. An independent test of the connectors, run by a model
 We did not write the log in the background, since a worker that exits kills its process. A team's function that wraps ours is told nothing, since it may change the scores.
 
 **Tests.** `tests/harnesses/test_inspect_stages.py`.
+
+**What it missed.** An independent test of this fix, run by a model, found that the scheduler's own limit still counted from before the set-up (`again-tasks-scheduler-times-out-set-up`). It now allows for both. A learnt limit had the same fault, so it gives no declared score on a worker that has ended no draw of the job. The tests are in `tests/scheduler/test_set_up.py`.

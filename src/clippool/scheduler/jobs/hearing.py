@@ -328,7 +328,10 @@ def time_out(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> N
 def _stop_hung(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> None:
     if attempt.hung and attempt.hung.rollout == attempt.steps:
         job.shards.stop(attempt, None, now)
-        fail(job, shard, attempt, "timeout", f"hung: no score for {attempt.age_s:.0f} s", now)
+        is_learnt = not hangs.declared_limit_s(job.spec, job.group_names[shard.group])
+        may_be_set_up = is_learnt and not job.members[attempt.worker.id].draws  # as when it pulls an image
+        error = f"hung: no score for {attempt.age_s:.0f} s"
+        fail(job, shard, attempt, "timeout", error, now, is_between=may_be_set_up)
     elif job.policy.kind == "none" and attempt.worker.info.form != "rollout":
         job.shards.stop(
             attempt, "preempted", now

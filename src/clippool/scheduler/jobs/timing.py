@@ -374,10 +374,9 @@ class Timer:
             if attempt.age_s <= LEASE_S:
                 continue
             if limit_s := hangs.declared_limit_s(spec, job.group_names[shard.group]):
-                if (
-                    attempt.age_s
-                    > limit_s * job.width(attempt) + (spec.cleanup_s or DEFAULT_CLEANUP_S) + LEASE_S
-                ):
+                # Our own worker gives a rollout's set-up as long again, and its age includes that.
+                limit_s = limit_s * job.width(attempt) + (spec.cleanup_s or DEFAULT_CLEANUP_S)
+                if attempt.age_s > limit_s * (2 if attempt.worker.info.can_be_quiet else 1) + LEASE_S:
                     hearing.time_out(job, shard, attempt, now)  # its worker should have
             elif usual:
                 if is_outlasting and self._is_past_limit(attempt):
