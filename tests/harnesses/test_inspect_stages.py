@@ -118,14 +118,14 @@ def test_a_rollout_does_not_wait_for_one_that_joins_as_its_log_ends(monkeypatch)
 
 
 @pytest.mark.parametrize("raises_in", [1, 2])
-def test_a_declared_score_cannot_replace_an_earlier_epochs_pass(raises_in):
+def test_an_agents_error_in_any_epoch_of_a_reduced_rollout_earns_the_declared_score(raises_in):
     async def act(state):
         assert state.epoch != raises_in
 
     run = clippool.inspect.RolloutFunction(lambda: task_with(act, epochs=Epochs(2, "max")), **options())
     with pytest.raises(RuntimeError) as raised:
         asyncio.run(run(first_rollout(run)))
-    assert is_of_set_up(raised.value) == (raises_in == 2)
+    assert not is_of_set_up(raised.value)
 
 
 def test_ctrl_c_ends_a_run_in_progress_as_it_ends_any_program(name, start, tmp_path):

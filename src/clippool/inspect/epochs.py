@@ -53,12 +53,9 @@ def first_error(epochs: list[Epoch]) -> str | None:
 
 
 def raise_for(epochs: list[Epoch], why: str) -> NoReturn:
-    """An error earns a declared score only if it is that of a sample which had begun, on a fit worker.
-
-    Nor may that replace the scores of earlier epochs, of which a reducer might keep the best.
-    """
+    """An error earns a declared score only if it is that of a sample which had begun, on a fit worker."""
     is_own = epochs and not (epochs[-1].is_workers_fault or epochs[-1].is_cancelled)
-    with nullcontext() if is_own and not any(one.numbers for one in epochs[:-1]) else setting_up():
+    with nullcontext() if is_own else setting_up():
         raise RuntimeError(why)
 
 
