@@ -27,6 +27,12 @@ def test_a_quick_broken_worker_is_cut_after_a_wave_that_took_all_the_others():
     assert all(result.estimate == pytest.approx(truth, abs=0.03) for result, truth in runs)
 
 
+@known("beside a broken worker and those that a wave took, the workers that it spared stand out too")
+def test_no_sound_worker_is_named_beside_one_that_ends_at_once_after_a_wave():
+    runs = [with_a_quick_worker(seed, taken=3, speed=4) for seed in range(4)]
+    assert all(result.suspect_workers == ["old0"] for result, _ in runs)
+
+
 @known("a dozen rollouts beside other workers' are too few to convict a worker")
 def test_a_short_job_that_a_broken_worker_mostly_ran_has_a_true_estimate():
     result, truth = overtaken(0, shards=30)

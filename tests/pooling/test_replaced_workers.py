@@ -102,7 +102,7 @@ def test_a_cut_workers_lengths_show_how_many_of_the_draws_that_name_no_worker_it
     assert len(errors) >= 12 and abs(np.mean(errors)) < 0.006
 
 
-def with_a_quick_worker(seed, taken, names_losers=True, is_steady=False):
+def with_a_quick_worker(seed, taken, names_losers=True, is_steady=False, speed=1.0):
     """Passes are slow. One worker of six fails every draw as quickly as others do. Some of those are lost."""
     rng, shape = np.random.default_rng(seed), (150, 10)
     scores = 1.0 * (rng.random((2, *shape)) < rng.beta(1.5, 1.5, (150, 1)))
@@ -110,6 +110,7 @@ def with_a_quick_worker(seed, taken, names_losers=True, is_steady=False):
     truth, old = scores[0].mean(), np.char.add("old", worker.astype(str))
     scores[0] *= worker > 0
     seconds = (1 + 5 * scores) * rng.lognormal(0, 0.3, scores.shape)
+    seconds[0] /= np.where(worker > 0, 1, speed)
     age_s = rng.exponential(12, shape) if is_steady else 2.5
     is_lost = (worker > 0) & (worker <= taken) & (age_s < seconds[0])
     names = np.where(is_lost, np.char.add("new", rng.integers(4, size=shape).astype(str)), old)
