@@ -199,6 +199,20 @@ def test_a_member_that_answers_with_no_leader_is_unhealthy(spare, monkeypatch):
     assert (said.mock_calls[0], said.mock_calls[-1]) == (mock.call(None), mock.call("a quorum of the ledger"))
 
 
+@pytest.mark.parametrize("serves", [False, True])
+def test_a_catch_up_that_gets_nowhere_is_ended_and_decided_again(spare, monkeypatch, serves):
+    async def run():
+        killed = asyncio.Event()
+        ending = asyncio.create_task(spare._end_catching_up(mock.Mock(kill=killed.set)))
+        await asyncio.wait_for(killed.wait(), 30)
+        ending.cancel()
+
+    monkeypatch.setattr(module, "FIRST_LOG_S", 0)
+    spare._only_from, spare._serving = NODES[0], mock.Mock() if serves else None
+    asyncio.run(run())
+    assert (spare._gives_way, spare._only_from) == ((False, None) if serves else (True, NODES[0]))
+
+
 def test_amendments_of_many_jobs_at_once_take_about_a_transaction_each(tmp_path):
     async def scenario():
         async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:

@@ -10,7 +10,8 @@ from clippool.ledger.store import Txn
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.reducer.maps import OtherLife
-from tests.reducer.staging import run, submit, until
+from clippool.reducer.process import Reducer
+from tests.reducer.staging import restart, run, submit, until
 from tests.seeded.fakes import Disk
 
 pytestmark = pytest.mark.slow
@@ -91,3 +92,23 @@ def test_a_disk_of_an_earlier_life_never_imposes_its_map_under_a_name_that_has_n
         assert world.map.lives == (1,)
 
     run(scenario, nodes=4)
+
+
+def test_a_peers_map_of_another_life_is_not_taken_before_the_disks_own(monkeypatch):
+    """A reducer listens to its peers a moment before it starts."""
+
+    async def start(reducer, real=Reducer._start):
+        reducer.maps.adopt(other_life)
+        taken.append(reducer.maps.current == other_life)
+        await real(reducer)
+
+    async def scenario(world):
+        nonlocal other_life
+        other_life = replace(world.map, lives=(max(world.map.lives) + 1,))
+        monkeypatch.setattr(Reducer, "_start", start)
+        restart(world, "n2")
+        await until(lambda: taken)
+        assert taken == [False]
+
+    other_life, taken = None, []
+    run(scenario)

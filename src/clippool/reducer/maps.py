@@ -33,8 +33,13 @@ class OtherLife(Exception):
 
 
 class Maps:
-    def __init__(self, nodes: Sequence[Node], peers: Peers, ports: Ports) -> None:
+    """`of_disk` is the map in this reducer's log. A peer's may come before that is adopted."""
+
+    def __init__(
+        self, nodes: Sequence[Node], peers: Peers, ports: Ports, of_disk: PartitionMap | None = None
+    ) -> None:
         self.current = PartitionMap(0, [], [], [])
+        self._first = of_disk or self.current
         self.membership = Membership(nodes=list(nodes))
         self._ledger_heard_at = -math.inf
         self.on_map: list[Callable[[PartitionMap], None]] = []
@@ -64,7 +69,8 @@ class Maps:
             self._peers.tell(sender, GetMap())
 
     def adopt(self, partition_map: PartitionMap) -> None:
-        if partition_map.version > self.current.version and self.current.is_related_to(partition_map):
+        known = self.current if self.current.version else self._first
+        if partition_map.version > self.current.version and known.is_related_to(partition_map):
             self.current, self._peers.version = partition_map, partition_map.version
             self._peers.known_format = partition_map.known_format
             self._asked_at, self.waiting_for = -math.inf, None

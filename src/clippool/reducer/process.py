@@ -94,7 +94,7 @@ class Reducer:
         self.before_voting: list[Callable[[], Awaitable[None]]] = []
         self.tasks = tasks = Tasks(ports.clock.wall_ns)
         self.peers = peers = Peers(name, ports, tasks, self._on_peer_change)
-        self.maps = maps = Maps(nodes, peers, ports)
+        self.maps = maps = Maps(nodes, peers, ports, history.partition_map)
         self.replica = Replica(name, state)
         self.quorum = Quorum(peers, maps, ports.clock)
         self.driver = driver = Driver(self.replica, peers, ports, tasks, self.quorum.on_result)

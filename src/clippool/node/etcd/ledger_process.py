@@ -617,10 +617,15 @@ class LedgerProcess:
 
     async def _end_catching_up(self, child: asyncio.subprocess.Process) -> None:
         """Once it serves, it has applied an entry of its own, and with that the fence."""
-        while not self._serving:
+        give_up_at = time.monotonic() + FIRST_LOG_S * 2**self._turns
+        while not self._serving and time.monotonic() < give_up_at:
             await asyncio.sleep(self._eager_poll_s())
-        log.info("the ledger member has caught up, and restarts so that it can reach any member")
-        self._only_from = None
+        if self._serving:
+            log.info("the ledger member has caught up, and restarts so that it can reach any member")
+            self._only_from = None
+        else:  # the other member may have lost its log meanwhile
+            log.warning("the ledger member has not caught up, and will ask again how it may start")
+            self._gives_way, self._turns = True, self._turns + 1
         with contextlib.suppress(ProcessLookupError):
             child.kill()
         await asyncio.Event().wait()
