@@ -143,7 +143,7 @@ def test_clusters_and_reducers_give_the_number_of_their_log_too(options, client,
 def test_a_second_run_under_one_id_runs_no_sample(options, client, name):
     first = clippool.inspect.run(passages(), name, client=client, **options).wait(120)
     assert first.spec.params["model"] == MODEL
-    fingerprints = {"samples", "answers", "inputs", "settings", "solver", "options", "limits"}
+    fingerprints = {"samples", "answers", "inputs", "settings", "solver", "options", "limits", "timeouts"}
     assert set(first.spec.params) == {"model", "reducer", *fingerprints}
     with pytest.raises(clippool.Conflict, match="exist_ok"):
         clippool.inspect.run(passages(), name, client=client, **options)

@@ -45,7 +45,8 @@ def test_a_killed_run_of_uneven_clusters_has_the_coverage_of_what_ran(client, na
     wait_for(lambda: len(noted("started")) == 11 and len(job.rollouts()) == 8)
     process.kill()
     job.cancel()
-    assert job.status().result.rollout_coverage == pytest.approx(1 / 4)
+    shares = [1 / (12 if id % 3 else 8) for id, _ in noted("started")[:8]]  # they may start in any order
+    assert job.status().result.rollout_coverage == pytest.approx(sum(shares) / 3)
     more = run(task("uneven"), f"{name}-rest", client=client, spec={"from_job": name}).result(60)
     assert (more.rollouts, more.redrawn, more.rollout_coverage) == (32, {"retried": 3}, 1)
 
