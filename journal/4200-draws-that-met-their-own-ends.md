@@ -13,22 +13,26 @@ Biases in standard errors, in the worst of three kinds of score, over 40 to 100 
 
 | Draws, share lost, slots a worker | Killers | Half of the deaths | Steady loss of machines | Machines at one age |
 |---|---|---|---|---|
-| 200, 3%, 1 | 0.37, 0.08 | 0.18, 0.03 | 0.06, 0.10 | 0.03, 0.03 |
-| 200, 10%, 1 | 1.41, 0.24 | 0.58, 0.15 | 0.09, 0.15 | 0.04, 0.04 |
-| 200, 10%, 2 | 0.58, 0.28 | 0.30, 0.07 | 0.07, 0.15 | 0.04, 0.04 |
-| 2,000, 10%, 1 | 4.61, 0.07 | 2.26, 0.24 | 0.08, 0.11 | 0.03, 0.03 |
-| 2,000, 10%, 2 | 2.28, 0.17 | 1.20, 0.26 | 0.07, 0.16 | 0.03, 0.03 |
-| 2,000, 10%, 8 | 0.59, 0.28 | 0.30, 0.16 | 0.07, 0.11 | 0.03, 0.03 |
+| 200, 3%, 1 | 0.37, 0.25 | 0.18, 0.12 | 0.06, 0.10 | 0.03, 0.03 |
+| 200, 10%, 1 | 1.41, 0.60 | 0.58, 0.40 | 0.09, 0.11 | 0.04, 0.04 |
+| 200, 10%, 2 | 0.58, 0.41 | 0.30, 0.11 | 0.07, 0.14 | 0.04, 0.04 |
+| 2,000, 10%, 1 | 4.61, 0.09 | 2.26, 0.23 | 0.08, 0.10 | 0.03, 0.03 |
+| 2,000, 10%, 2 | 2.28, 0.17 | 1.20, 0.25 | 0.07, 0.14 | 0.03, 0.03 |
+| 2,000, 10%, 8 | 0.59, 0.26 | 0.30, 0.14 | 0.07, 0.12 | 0.03, 0.03 |
 
-**What failed.** A chi-square test let machines that went at one age pass for killers, at a bias of 1.0 in costs. The ages' spread now decides that. Weighing killers by their number alone left 0.7 in mixed costs, so they are weighed by their effect.
+**What failed.** A chi-square test let machines that went at one age pass for killers, at a bias of 1.0 in costs. Weighing killers by their number alone left 0.7 in mixed costs, so they are weighed by their effect.
+
+An independent test, run by a model (`again-draws-rolling-kills-pass-for-killers`), replaced machines one by one, some time after all draws had begun. With no young ages, that passed for killers, and leaned by 0.65.
+The steady rate is now taken only over the ages at which deaths came. That costs power: the second row's killers were at 0.24 before it.
+Machines that go over just the ages at which draws end still pass for killers in part. Where three in ten go so, the bias is 0.26 in 200 draws and 0.7 in 1,000, and was about 0.1 in 0.14.
 
 The first version took ages as exact. On the real scheduler, in virtual time, draws of a second have ages of 0.4 or 1.4 s, and a steady loss passed for killers, at a bias of 0.96. Ages are now compared in whole seconds.
 These are 12 such jobs of 400 draws with a tenth lost, in the worst of three fleets, with an error of about 0.15. Each cell has the whole correction, as in 0.14, and then now.
 
 | A draw's mean length | 0.3 s | 0.8 s | 1.2 s | 2 s | 3 s | 6 s |
 |---|---|---|---|---|---|---|
-| Killers | 1.74, 0.25 | 1.60, 0.30 | 1.22, 0.83 | 1.17, 0.59 | 1.46, 0.30 | 1.41, 0.17 |
-| Steady loss | 0.62, 1.35 | 0.15, 0.84 | 0.27, 0.42 | 0.13, 0.36 | 0.07, 0.19 | 0.19, 0.34 |
+| Killers | 1.74, 0.25 | 1.60, 0.61 | 1.22, 1.03 | 1.17, 0.78 | 1.46, 0.52 | 1.41, 0.11 |
+| Steady loss | 0.62, 1.35 | 0.15, 0.45 | 0.27, 0.38 | 0.13, 0.32 | 0.07, 0.06 | 0.19, 0.29 |
 
 In the first column every death comes before the next heartbeat, so the two cannot be told apart. The stand-in is then used, as 0.12 promised and did. A steady loss there needs each machine to go every 3 s.
 
@@ -36,4 +40,4 @@ In the first column every death comes before the next heartbeat, so the two cann
 
 **What cannot be told apart.** If a draw is as likely to end at any age, killers and machines give the same ages. And a draw that hangs until a fixed, ordinary age and then kills sends the reports of one that ran out of memory at that age. The second is assumed. The interval holds both.
 
-**Test.** `tests/pooling/test_crashes.py`, and `tests/known_issues/test_verdicts.py` for brief draws.
+**Test.** `tests/pooling/test_crashes.py`, and `tests/known_issues/test_verdicts.py` for brief draws and for those machines.

@@ -5,7 +5,7 @@ from statistics import mean
 import pytest
 
 from benchmarks.lost_draws import World, measure
-from tests.pooling.test_crashes import dated_by_heartbeats
+from tests.pooling.test_crashes import dated_by_heartbeats, rolling
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
@@ -55,3 +55,8 @@ def test_a_new_fleets_first_jobs_have_no_bias_from_its_broken_workers():
 @known("between two heartbeats, a machine that goes looks like a draw that killed it as it ended")
 def test_a_steady_loss_of_machines_leaves_no_bias_in_draws_that_are_briefer_than_a_heartbeat():
     assert abs(mean(dated_by_heartbeats(seed, 0.3, at_ends=False) for seed in range(10))) < 0.006
+
+
+@known("machines that go over just the ages at which draws end give about the ages that killers do")
+def test_machines_that_go_while_draws_that_began_together_end_leave_no_bias():
+    assert abs(mean(rolling(seed, 1000, (8, 14), (10, 22), (10, 21)) for seed in range(20))) < 0.25

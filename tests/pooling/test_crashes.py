@@ -157,3 +157,20 @@ def dated_by_heartbeats(seed, unit_s, at_ends):
 @pytest.mark.parametrize(("unit_s", "at_ends"), [(1, False), (1, True), (3, False), (3, True), (0.3, True)])
 def test_ages_that_are_known_only_to_a_heartbeat_still_tell_killers_from_machines(unit_s, at_ends):
     assert abs(np.mean([dated_by_heartbeats(seed, unit_s, at_ends) for seed in range(20)])) < 0.006
+
+
+def rolling(seed, draws, passes_s, failures_s, deaths_s):
+    """All draws begin together, and three machines in ten go over a while. The bias, in standard errors."""
+    rng, shape = np.random.default_rng(seed), (draws, 1)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = np.where(scores, *(rng.uniform(*own, scores.shape) for own in (passes_s, failures_s)))
+    ages = rng.uniform(*deaths_s, shape)
+    is_lost = (rng.random(shape) < 0.3) & (ages < first_s)
+    counted, seconds = np.where(is_lost, (again, again_s), (first, first_s))
+    result = pooled(counted, np.full(shape, ""), None, seconds, ages * is_lost, "died")
+    return (result.estimate - first.mean()) / (0.5 / draws**0.5)
+
+
+@pytest.mark.parametrize("times", [[(6, 14), (14, 22), (8, 19)], [(12, 24), (40, 44), (13, 25)]])
+def test_machines_that_begin_to_go_after_the_draws_began_are_corrected_for(times):
+    assert abs(np.mean([rolling(seed, 200, *times) for seed in range(30)])) < 0.25

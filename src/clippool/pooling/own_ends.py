@@ -4,6 +4,7 @@ Such a draw may instead have met its own end, and its stand-in is then the bette
 show which, but their ages together do.
 
 - Machines that go at a steady rate take draws in proportion to the time that draws spend at each age.
+  They may go only for a while, so that is judged between the least and the greatest age of a death.
   Draws that kill their workers as they end do so at the ages at which draws end.
 - A draw that was running at its job's close had an age that draws reach, so some stand-ins get that old too.
   If it was hung, hardly any draw of either job ends anywhere near that age.
@@ -86,8 +87,8 @@ def share_of_own_ends(stand_ins: StandIns) -> Floats:
 
 
 def _band(seconds: Floats) -> Ints:
-    """The bands of age grow by the root of 2. They are whole seconds, since heartbeats date a death."""
-    found: Ints = np.frexp(np.square(np.floor(seconds)))[1]
+    """The bands of age grow by a fifth. They are whole seconds, since heartbeats date a death."""
+    found: Ints = np.frexp(np.square(np.square(np.floor(seconds))))[1]
     return found
 
 
@@ -107,9 +108,14 @@ def _killers(lost: _Lengths, most: float, finished: _Lengths, lives: _Lengths) -
     each_life = (weight / (np.bincount(lives.group, lives.seconds) + TINY))[lives.group]
     each_end = (weight / np.maximum(np.bincount(finished.group, None, groups), 1))[finished.group]
     bands = int((band := _band(lives.seconds)).max()) + 1
-    edges = np.append(0, np.ceil(np.sqrt(np.ldexp(1.0, np.arange(bands)))))
+    # If the draws began together, machines that go for a while take them only at some ages.
+    beyond_s = np.ptp(ages) / max(len(ages) - 1, 1)
+    window = np.floor(ages.min() - beyond_s), np.floor(ages.max() + beyond_s) + 1
+    edges = np.append(0, np.ceil(np.sqrt(np.sqrt(np.ldexp(1.0, np.arange(bands)))))).clip(*window)
     older = np.append(np.bincount(band, each_life)[:0:-1].cumsum()[::-1], 0)
-    steady = older * np.diff(edges) + np.bincount(band, each_life * (lives.seconds - edges[band]))
+    spent = np.clip(lives.seconds, edges[band], edges[band + 1]) - edges[band]
+    steady = older * np.diff(edges) + np.bincount(band, each_life * spent)
+    steady = steady / (total(steady) + TINY)
     ending = np.bincount(_band(finished.seconds), each_end, bands) - steady
     seen = np.bincount(_band(ages), None, bands) / len(ages) - steady
     slope = ending / (steady + most / 2 * ending + TINY)  # of the log-likelihood, midway from none to `most`
