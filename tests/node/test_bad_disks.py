@@ -155,7 +155,7 @@ def test_a_slow_member_gives_way_and_starts_again_only_as_the_guard_allows(tmp_p
     member._config.settings = types.SimpleNamespace(tuning=tuning, tls=False)
     member._reports, member._watch, member._scrub, member._read_log = gathered, watch, watch, whole_log
     monkeypatch.setattr(ledger_process_module, "Member", lambda *_: mock.AsyncMock())
-    monkeypatch.setattr(ledger_process_module.etcd_program, "command", lambda *_: ["sleep", "600"])
+    monkeypatch.setattr(ledger_process_module.etcd_program, "command", lambda *_, **__: ["sleep", "600"])
     monkeypatch.setattr(ledger_process_module, "WATCH_EVERY_S", 0.001)
     monkeypatch.setattr(ledger_process_module, "MIN_PATIENCE_S", 0.2)
     with (tmp_path / "held").open("w") as held:
