@@ -213,6 +213,20 @@ def test_a_catch_up_that_gets_nowhere_is_ended_and_decided_again(spare, monkeypa
     assert (spare._gives_way, spare._only_from) == ((False, None) if serves else (True, NODES[0]))
 
 
+@pytest.mark.parametrize(("failed_runs", "listed"), [(0, ["n1", "n4"]), (1, ["n1", "n4", "n3"])])
+def test_an_empty_member_also_tries_the_members_of_a_log_from_before_a_fence(spare, failed_runs, listed):
+    first, _, _, own = nodes = [replace(node, ledger=True) for node in spare._config.nodes]
+    spare._folder.remember(nodes=nodes, roster=(roster := Roster(9, [first, own], fenced={"n3": 8})))
+    old = MemberReport(roster=roster, position=(2, 5), committed=5, claimed=True)
+    reports = {"n1": old, "n3": replace(old, claimed=False), "n4": MemberReport(roster=roster)}
+    spare._reports, spare._choose_etcd = (
+        mock.AsyncMock(return_value=reports),
+        mock.AsyncMock(return_value=None),
+    )
+    spare._failed_runs = failed_runs
+    assert [node.name for node in asyncio.run(spare._plan_start()).members] == listed
+
+
 def test_amendments_of_many_jobs_at_once_take_about_a_transaction_each(tmp_path):
     async def scenario():
         async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:

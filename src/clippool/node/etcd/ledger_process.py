@@ -250,6 +250,8 @@ class LedgerProcess:
             self._folder.set_ledger_aside("its log has no readable entry of this ledger")
         else:
             self._cut_bad_tail(own)
+        if start is Start.RESUME and own.position == wal.NOTHING and self._failed_runs % 2:
+            launch = Launch([*launch.members, *self._unfenced_in_furthest_log()])
         if start is Start.FOUND:
             launch = Launch(launch.members, "new", self._begin_generation())
         others = (node for node in launch.members if node.name != self._node.name)
@@ -259,6 +261,12 @@ class LedgerProcess:
             extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
         )
         return launch
+
+    def _unfenced_in_furthest_log(self) -> list[Node]:
+        """An etcd with no log must list just its peer's members. Only a try shows if these are among them."""
+        known, furthest = self._folder.known, max(self._decided_on.values(), key=lambda one: one.position)
+        names = guard.unfenced_by(furthest, known.roster, self._nodes)
+        return [node for node in known.nodes if node.name in names]
 
     def _begin_generation(self) -> str:
         """What tells a new ledger from earlier ones. The other founders have it from the first's roster."""
