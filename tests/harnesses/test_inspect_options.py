@@ -5,6 +5,7 @@ import itertools
 import threading
 import time
 from collections import Counter
+from functools import partial
 from random import Random
 
 import inspect_ai
@@ -481,3 +482,19 @@ def test_a_key_that_is_first_needed_within_a_sample_is_the_workers_error(part, e
     with pytest.raises(RuntimeError) as raised:
         asyncio.run(once_ready(planned(lambda: task_with(**{part: fail}))))
     assert is_of_set_up(raised.value)
+
+
+def test_one_tasks_max_samples_holds_up_no_other_task():
+    async def act(state):
+        await all_run.wait()
+
+    async def scenario():
+        runs = [("heavy", 0), ("light", 0), ("light", 1)]
+        await asyncio.gather(*(once_ready(function, task, at, params[task]) for task, at in runs))
+
+    all_run = asyncio.Barrier(3)
+    limits = {"heavy": 1, "light": 2}
+    makers = [partial(task_with, act, name=task, max_samples=most) for task, most in limits.items()]
+    function = clippool.inspect.RolloutFunction(makers, **options())
+    params = {task: function.spec(MODEL, task=task)["params"] for task in limits}
+    asyncio.run(scenario())

@@ -3,7 +3,7 @@
 import asyncio
 import json
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any, ClassVar, Self
 
@@ -22,7 +22,7 @@ from clippool.inspect.feeding import Feeder
 from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
 from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
-from clippool.inspect.turns import Turns
+from clippool.inspect.turns import Turns, one_of
 from clippool.model.errors import Invalid, RetryLater
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
@@ -186,6 +186,7 @@ class _Rollouts(_Suite):
         self._patience = Patience()
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
         self._turns: dict[object, Turns] = {}
+        self._places: dict[object, asyncio.Semaphore] = {}
         self._running = 0
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
@@ -233,13 +234,19 @@ class _Rollouts(_Suite):
 
     def _turn_for(self, params: dict[str, Any]) -> AbstractContextManager[None]:
         """A task with no limit takes turns too, if it may share its connections with one that has."""
-        most = self.options.get("max_samples") or self._named(params.get("task"))[0].task.max_samples
-        limits = self.options.get("time_limit"), *(one.task.time_limit for one, _ in self.tasks.values())
-        if not (most or any(limits)):
+        if not (self.options.get("time_limit") or any(one.task.time_limit for one, _ in self.tasks.values())):
             return nullcontext()
         if (key := (params.get("task"), _model_key(params))) not in self._turns:
-            self._turns[key] = Turns(self.task_of(params), most)
+            self._turns[key] = Turns(self.task_of(params), self.options.get("max_samples"))
         return self._turns[key].take()
+
+    def _place_for(self, params: dict[str, Any]) -> AbstractAsyncContextManager[None]:
+        """As in Inspect, `max_samples` is for each task and model alone."""
+        maker, _ = self._named(params.get("task"))
+        if not (most := self.options.get("max_samples") or maker.task.max_samples):
+            return nullcontext()
+        key = params.get("task"), _model_key(params)
+        return one_of(self._places.setdefault(key, asyncio.Semaphore(most)))
 
     async def _run(self, one: Rollout, stages: Stages) -> Scores:
         with setting_up():
@@ -251,15 +258,21 @@ class _Rollouts(_Suite):
             # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
             sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
         make_task = partial(self.task_of, one.params)
-        with self._turn_for(one.params):
-            stages.note_set_up()
-            async with self._feeder.run(make_task, sample, numbers, one, stages.note_start) as (epochs, uri):
-                one.set_uri(uri)
-                scores, error = plan.scores(epochs) if epochs[-1].numbers else None, first_error(epochs)
-                if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
-                    raise_for(epochs, error or "the sample has no score")
-                stages.note_scores(scores)
-                return scores
+        stages.note_set_up()
+        async with self._place_for(one.params):
+            with self._turn_for(one.params):
+                running = self._feeder.run(make_task, sample, numbers, one, stages.note_start)
+                async with running as (epochs, uri):
+                    one.set_uri(uri)
+                    stages.note_scores(scores := _scores_of(plan, epochs))
+                    return scores
+
+
+def _scores_of(plan: Plan, epochs: list[Epoch]) -> Scores:
+    scores = plan.scores(epochs) if epochs[-1].numbers else None
+    if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
+        raise_for(epochs, first_error(epochs) or "the sample has no score")
+    return scores
 
 
 def _check_runs_singly(maker: Maker, plan: Plan) -> None:

@@ -1,9 +1,10 @@
 """Under `max_samples`, or a `time_limit` that a queue would use up, a worker starts what Inspect would."""
 
+import asyncio
 import math
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from typing import Any, ClassVar, cast
 from weakref import WeakSet
 
@@ -18,6 +19,21 @@ from clippool.model.errors import RetryLater
 
 RETRY_S = 1
 WAITS_S = 5  # a job that was handed back asks again within this time
+QUEUE_S = 2 * RETRY_S  # as long as a worker rests after a hand-back, so that no place is idle meanwhile
+
+
+@asynccontextmanager
+async def one_of(places: asyncio.Semaphore) -> AsyncIterator[None]:
+    """A rollout that gets none soon is handed back, since another worker may have one."""
+    try:
+        async with asyncio.timeout(QUEUE_S):
+            await places.acquire()
+    except TimeoutError:
+        raise RetryLater(RETRY_S) from None
+    try:
+        yield
+    finally:
+        places.release()
 
 
 class Turns:
