@@ -7,7 +7,7 @@ Independent tests of 0.12, run by a model, left these with no script. A model ch
 | An outage in a job of two shards | Fixed (3858) | `test_an_outage_costs_a_job_of_few_long_shards_no_score` |
 | A shard of only `None` is run again, and its worker blamed | None | A draw with no score is lost and rerun, as the third rule says, and a broken worker may give only `None`. With 5 to 70% of such shards, every job closed with all of the others and no conviction. It ran 1.1 to 5.4 times the draws. `test_shards_that_never_have_a_score_are_given_up_and_move_no_other` |
 | A limit of 1 beside an absent `task_version` | Fixed (4156) | `tests/scheduler/test_limits.py` |
-| A slow worker with most of the slots is never found | None, where others have draws to compare | At 20 times slow, one with 57 or 80% of the slots was found in the first job. One of 128 slots beside two of 4 was found in only one kind of job in three. Of two workers, the quick one may be the broken one, so neither is slow |
+| A slow worker with most of the slots is never found | None, but for one case that is open | At 20 times slow, one with 57 or 80% of the slots was found in the first job. One of 128 slots beside two of 4 is found in jobs of 136 or 200 rollouts. Of two workers, the quick one may be the broken one, so neither is slow. **Open:** if it takes 95 of each job's 100 rollouts, its own draws are the standard, and jobs take 3 to 8 times as long as without it. Testing it against the others alone was not tried, since stopping its draws could swamp them. `tests/known_issues/test_waiting_jobs.py` |
 | Once found, it would be idle | Fixed | It counted its own slots as quick ones. `test_a_slow_worker_with_most_of_the_slots_is_found_and_still_helps_with_a_long_job` |
 | Sound fleets name an unvouched worker | None | It showed in 1 of 200 virtual jobs and none of 571 real ones. That worker's shards took under 0.1 s, and another had no score yet, which is just how an instant, broken majority looks. The name moves no figure |
 | Ctrl-C in `inspect.run` | Fixed in 0.13 | `test_ctrl_c_ends_a_run_in_progress_as_it_ends_any_program` |

@@ -1,7 +1,11 @@
-"""What is still wrong with a job that waits for a cross-check."""
+"""What is still wrong with a job that waits for a cross-check, or for a slow worker."""
+
+import math
+from random import Random
 
 import pytest
 
+from tests.scheduler.agents import AgentFleet
 from tests.scheduler.test_crosschecks import waiting_job
 
 
@@ -13,3 +17,19 @@ def test_its_replicas_have_counted_every_rollout():
     fleet, job = waiting_job()
     fleet.run(until=fleet.now + 1)
     assert sum(map(len, job.rollouts.values())) == job.spec.shards * job.spec.rollouts_per_shard
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its own draws are the standard that it is tested against"
+)
+def test_a_slow_worker_that_takes_nearly_all_of_each_job_is_found():
+    def draw(worker, *_):
+        return float(random.random() < 0.5), random.lognormvariate(0, 0.5) * (1 if worker else 20)
+
+    random, fleet = Random(0), AgentFleet([128, 4, 4], "rollout", draw)
+    fleet.CHECK_COST = math.inf
+    for _ in range(4):
+        fleet.submit(at=max(fleet.now, 0), shards=100, rollouts_per_shard=1, value_range=(0, 1))
+        fleet.run()
+    assert fleet.standing("slow") == [0]
