@@ -5,7 +5,7 @@ from statistics import mean
 import pytest
 
 from benchmarks.lost_draws import World, measure
-from tests.pooling.test_crashes import dated_by_heartbeats, rolling
+from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, rolling
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
@@ -60,3 +60,8 @@ def test_a_steady_loss_of_machines_leaves_no_bias_in_draws_that_are_briefer_than
 @known("machines that go over just the ages at which draws end give about the ages that killers do")
 def test_machines_that_go_while_draws_that_began_together_end_leave_no_bias():
     assert abs(mean(rolling(seed, 1000, (8, 14), (10, 22), (10, 21)) for seed in range(20))) < 0.25
+
+
+@known("reports do not say which draws the earlier job began, so later ones make its hangs look rarer")
+def test_a_job_that_is_resumed_midway_with_hung_and_long_draws_has_no_bias():
+    assert abs(mean(hung_and_long(280))) < 0.006

@@ -123,6 +123,25 @@ def test_long_stand_ins_are_the_heirs_if_every_slow_first_draw_was_cut_short(cau
     assert result.estimate == pytest.approx(first.mean(), abs=0.01)
 
 
+def hung_and_long(begun):
+    """The errors of resumed jobs of 400 draws, of which so many had begun. Many of those hung."""
+    errors = []
+    for rng in map(np.random.default_rng, range(20)):
+        first, again = scores = 1.0 * (rng.random((2, 400, 1)) < 0.5)
+        is_long = (scores == 0) & (rng.random(scores.shape) < 0.07)
+        first_s, again_s = np.where(is_long, 7, 0.5) * rng.uniform(0.8, 1.2, scores.shape)
+        has_begun = np.arange(400)[:, None] < begun
+        ages = rng.uniform(4.5, 5, (400, 1)) * has_begun * ((rng.random((400, 1)) < 0.3) | is_long[0])
+        counted, seconds = np.where(ages > 0, (again, again_s), (first, first_s))
+        result = pooled(counted, np.full((400, 1), ""), None, seconds, ages, "retried")
+        errors.append(result.estimate - first.mean())
+    return errors
+
+
+def test_a_few_truly_long_draws_do_not_give_their_score_to_many_hung_ones():
+    assert abs(np.mean(hung_and_long(400))) < 0.01
+
+
 @pytest.mark.parametrize("speed", [0.6, 0.3])
 def test_draws_that_ran_at_a_close_were_not_hung_just_because_their_stand_ins_are_quicker(speed):
     rng, shape = np.random.default_rng(0), (400, 1)

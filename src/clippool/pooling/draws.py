@@ -177,6 +177,13 @@ class Draws:
         """NaN for a slot that is not timed."""
         return self._seconds(self.is_timed_by_rollout, self.is_timed_by_rollout.repeat(self.slots))
 
+    @cached_property
+    def stand_in_seconds(self) -> Floats:
+        """For each listed draw, or NaN."""
+        seconds, slots = self.whole_seconds[self.every.owner], self.in_slots
+        seconds[slots.place] = np.fmax(seconds[slots.place], self.slot_seconds[slots.owner])
+        return seconds
+
     def _seconds(self, reports: Mask, places: Mask) -> Floats:
         packed = [self.given[at].seconds for at in reports.nonzero()[0].tolist()]
         given, seconds = np.frombuffer(b"".join(packed), "<f4"), np.full(len(places), np.nan, np.float32)

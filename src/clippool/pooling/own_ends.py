@@ -7,7 +7,7 @@ show which, but their ages together do.
   They may go only for a while, so that is judged between the least and the greatest age of a death.
   Draws that kill their workers as they end do so at the ages at which draws end.
 - A draw that was running at its job's close had an age that draws reach, so some stand-ins get that old too.
-  If it was hung, hardly any draw of either job ends anywhere near that age.
+  As far as they fall short of that, such draws were hung, unless others were still ending at that age.
 
 Everything here is rational arithmetic or a square root, which all processors round alike.
 """
@@ -28,8 +28,8 @@ AGE_ERROR = 0.05  # the share of killers that errors in the ages can feign
 ONE_AGE = 0.2  # of the spread of the lengths. From twice that, ages are not those of one moment
 BRIEF_S = 0.5  # draws of this mean length end between heartbeats, so each death is taken to have a killer
 MAX_EFFECT = 4.0  # of correcting a killer, over that of correcting a draw that a machine took
-HUNG = 2.0  # times the length that hardly any finished draw reaches, since a later job may run quicker
-FEW_LONG = 0.25  # hardly any: of the stand-ins that should outlast their lost draws
+HUNG = 2.0  # a length counts as near an age within this factor, since a later job may run quicker
+FEW_LONG = 0.25  # draws that were still ending, for each stand-in that should outlast its lost draw
 
 
 class _Lengths(NamedTuple):
@@ -73,11 +73,10 @@ def share_of_own_ends(stand_ins: StandIns) -> Floats:
     in_doubt = (
         lost.in_doubt & (group >= 0) & (lost.age_s > MIN_AGE_S) & ~has_hung(group, lost.age_s, *finished)
     )
-    in_death, was_running = (
-        _Lengths.of(group[own], lost.age_s[own])
-        for own in (in_doubt & ~draws.was_running, in_doubt & draws.was_running)
-    )
-    found: Floats = np.bincount(was_running.group, _hung(was_running, finished, lives), groups)
+    at = in_doubt & draws.was_running
+    hung = _hung(group[at], lost.age_s[at], draws.stand_in_seconds[at], finished, lives)
+    found: Floats = np.bincount(group[at], hung, groups)
+    in_death = _Lengths.of(group[in_doubt & ~at], lost.age_s[in_doubt & ~at])
     if deaths := count(in_doubt & draws.was_blamed):
         share = _killers(in_death, deaths / len(in_death.group), finished, lives)
         weighted = share * _effect_of_killers(stand_ins)
@@ -144,8 +143,12 @@ def _effect_of_killers(stand_ins: StandIns) -> float:
     return min(max(abs(of_killer) / (abs(of_steady) + TINY), 1 / MAX_EFFECT), MAX_EFFECT)
 
 
-def _hung(running: _Lengths, finished: _Lengths, lives: _Lengths) -> Floats:
-    """For each draw that ran at its job's close, how surely it was hung."""
-    group, age_s = running
-    outlasting = np.bincount(group, lives.reaching(group, age_s) / lives.reaching(group, 0 * age_s))
-    return fade(finished.reaching(group, age_s / HUNG), FEW_LONG * outlasting[group] + TINY, 2.0)
+def _hung(group: Ints, age_s: Floats, again_s: Floats, finished: _Lengths, lives: _Lengths) -> Floats:
+    """For each draw that ran at its job's close, the chance that it was hung. Its stand-in took `again_s`."""
+    near_s, again = age_s / HUNG, _Lengths.of(group, again_s)
+    as_old, first = (lives.reaching(group, own) - again.reaching(group, own) for own in (near_s, 0 * age_s))
+    expected = np.bincount(group, np.clip(as_old / np.maximum(first, 1), 0, 1))[group] + TINY
+    missing = np.maximum(expected - np.bincount(group, ~(again_s < near_s))[group], 0.0)
+    is_clear = 1 - fade(missing / np.sqrt(expected), ERRORS, 1.5)
+    ending = finished.reaching(group, near_s) - finished.reaching(group, age_s)
+    return missing / expected * is_clear * fade(ending, FEW_LONG * expected, 2.0)
