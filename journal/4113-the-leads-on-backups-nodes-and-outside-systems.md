@@ -33,6 +33,7 @@ Models that read 0.12 listed these, and few were run. Tests are under `tests/`. 
 | Two disks each lose an only copy | Fixed: `reducer/test_lost_results.py` |
 | A full disk costs the witness | Fixed now: [4111](4111-a-full-disk-cost-the-witness.md) |
 | The SDK of 0.9 cannot list a "doubted" worker | Not fixed. It meets that word only once an upgrade has ended, and only in that list |
+| A ledger of five was once lost for over a minute under overload | Not reproduced, and its logs were not found. Five nodes shared one core with twelve busy processes for 250 s, while a member was switched off and came back. The longest gap between writes was 1.7 s, in one run with no jobs |
 | One job took 28 s during a roll from 0.10 | Not examined. It was seen once, on busy cores |
 
 | Kubernetes and systemd | Outcome |
