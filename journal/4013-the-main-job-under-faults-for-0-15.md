@@ -21,3 +21,7 @@ One more job was not judged, since a node was killed in the middle of its answer
 In 45, two copies ran side by side under `replicate:2`, within 5 s of a node's pause, cut or loss. The manual allows that order just after a move. In one, the earlier draw seems to have been a backup's replay of a rollout whose worker was then banned.
 
 **The run of entry 3195** had no unlisted rerun among 2,869. A first run, at `0c05e6ff`, had four late assignments (entry 4001), and showed the bias of entry 4012.
+
+**The run of entry 3122** was repeated at `8f248e7b`, and thirty times smaller: `clippool simulate lab --scale 0.012 --rollout-s 10 --hold-s 150 --nodes 6 --reducers 1 --seed 31226`. The busiest reducer was stopped for 93% of each half second, for 60 s, and a zone was lost meanwhile.
+All 56 results passed the audit, with 12,326 stand-ins. The bias was +0.05 ± 0.05 where failures are slow, and -0.01 ± 0.06 where passes are. The lab missed its limits on latency (1.35 s at p99) and, by 15, on running rollouts.
+At the old rate of 9 in 360,379, so few stand-ins would most likely have shown no unlisted one either. So this run speaks only to the bias.
