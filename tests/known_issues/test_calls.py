@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from clippool.model.amendments import Amendment
 from clippool.model.quotas import Quota
 from clippool.model.stop import Goal
 from clippool.model.tokens import Caller
@@ -45,3 +46,8 @@ async def test_a_shard_of_a_job_with_a_goal_still_counts_once_its_old_whole_repo
     await team.send([(1, 0), (1, 1)], worker="sound")
     await asyncio.sleep(3)
     assert list((await team.read()).progress.counted) == [1]
+
+
+@known("a change of labels names the key that it removes, which etcd's files keep after a deletion")
+def test_the_ledger_never_gets_the_key_of_a_submitted_label():
+    assert "own-key" not in repr(Amendment().labelled({}, 1, base={"own-key": "value"}))

@@ -186,7 +186,7 @@ def test_a_snapshot_names_its_workers_a_slice_at_a_time(monkeypatch):
     rows, known = np.zeros(95, row_dtype(1)), {key: f"w{key}" for key in range(1, 96)}
     rows["shard"], rows["worker"], rows["values"] = range(95), list(known), (0.5, 4, 2)
     table = tables.Tables(1).open(1, 95, 0, [(0, 1)], 0, 0)
-    table.merge(reports := Reports(rows.tobytes(), known | {0: ""}), 0)
+    table.merge(reports := Reports(rows.tobytes(), known), 0)
     asked, names = spy_on(monkeypatch, Names, "of"), Names(known)
     so_far = [sum(map(len, asked)) for _ in table.snapshot_in_slices(names)]
     assert np.diff([0, *so_far, 95]).max() == 10

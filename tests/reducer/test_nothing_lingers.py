@@ -51,7 +51,7 @@ def test_probation_replays_no_deleted_job(is_deleted):
 
 
 @pytest.mark.parametrize("is_of_earlier_release", [False, True])
-def test_a_conviction_keeps_no_name_or_score_of_a_deleted_job(is_of_earlier_release, monkeypatch):
+def test_a_conviction_keeps_no_name_or_score_of_a_deleted_job(is_of_earlier_release, monkeypatch, caplog):
     reason, exhibit = "its own-metric was low", Evidence("j", "digest", (0,), (0.8125,))
     verdict = Verdict(
         worker="w", kind="convicted", reason=reason, metric="own-metric", group="own-group", exhibit=exhibit
@@ -77,7 +77,7 @@ def test_a_conviction_keeps_no_name_or_score_of_a_deleted_job(is_of_earlier_rele
         assert await reasons(world) == [reason]
         closed = await world.call(lambda one: one.jobs.cancel("j"), "n0/0")
         await world.call(lambda one: one.amender.delete(place_of(closed)), "n0/0")
-        kept = repr([stored, await reasons(world)])
+        kept = repr([stored, await reasons(world), caplog.text])
         assert "convicted" in kept and not any(one in kept for one in ("own-group", "own-metric", "0.8125"))
 
     every, make = [], verdicts.Verdicts.__init__
@@ -124,3 +124,17 @@ def test_late_reports_that_come_together_are_stored_apart(monkeypatch):
     monkeypatch.setattr(LateReports, "_links", lambda *given: records.extend(made := links(*given)) or made)
     run(scenario)
     assert {record.count(b"helper-of-") for record in records} == {1}
+
+
+def test_a_jobs_reports_name_no_worker_of_the_job_before():
+    async def scenario(world):
+        for job, count in ("first", 9), ("second", 8):
+            await staging.submit(world, job, shards=count)
+            for shard in range(count):
+                row = packed().pack(key_of(job), shard, 0, 0, 0, 0, 0.5, math.inf, 1)
+                await world.call(lambda one, at=shard, own=row: one.ingest.save(f"w{at}", own, ()), "n1/0")
+            closed = await world.call(lambda one, own=job: one.jobs.wait(own, 5), "n1/0")
+        for name in list(world.processes):
+            assert "w8" not in (await world.call(lambda one: one.jobs.stored(closed), name)).names.values()
+
+    run(scenario)

@@ -228,9 +228,8 @@ class Verdicts:
         worker, team = subject
         if is_local(team) and self._peers.known_format < LOCAL_VERDICTS_FORMAT:
             team = team_in(team)  # an earlier release can obey only a verdict for all of the worker's teams
-        logger.warning(
-            "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
-        )
+        finding = f"is convicted: {verdict.with_digests().reason}" if verdict else "passed probation"
+        logger.warning("worker %s %s", worker, finding)
         if not (ruling := self._rulings.by_scheduler((worker, team), verdict, self._wall_ms())):
             self.on_change()
             return

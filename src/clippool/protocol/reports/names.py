@@ -18,7 +18,6 @@ from clippool.protocol.reports.many_sources import Sources, parts_of, with_room
 
 MIN_NAMES_TO_PRUNE = 100_000
 MIN_BYTES_TO_PRUNE = 64 * 2**20  # of provenance, added since the last pruning
-MAX_SPARE_SHARE = 0.25
 SORTED_KEYS = 100_000  # in one step
 PRUNED_NAMES, PRUNED_ROWS, ROWS_A_TABLE = 5_000, 100_000, 100  # in one step, and a table's fixed cost
 _NO_RECENT: tuple[NDArray[np.uint64], dict[int, Source]] = np.zeros(1, np.uint64), {0: ""}
@@ -44,11 +43,6 @@ def names_of(
     workers: NDArray[np.uint64], known: Mapping[int, Source], but: Container[int] = ()
 ) -> dict[int, Source]:
     return {key: known[key] for key in distinct(workers).tolist() if key in known and key not in but}
-
-
-def _are_among(keys: NDArray[np.uint64], ascending: NDArray[np.uint64]) -> NDArray[np.bool_]:
-    found: NDArray[np.bool_] = ascending.take(ascending.searchsorted(keys), mode="clip") == keys
-    return found
 
 
 class Introductions:
@@ -120,16 +114,10 @@ class Names:
         return np.frombuffer(keys.tobytes(), np.uint64)
 
     def of(self, keys: NDArray[np.uint64]) -> dict[int, Source]:
-        """The sources of these `distinct` keys, and perhaps a few small others, so that jobs share a dict."""
+        """The sources of these `distinct` keys. Any other would be stored, and outlast its job's deletion."""
         recent, names = self._recent
         if keys.tobytes() == recent.tobytes():
             return names
-        most = len(keys) * (1 + MAX_SPARE_SHARE)
-        if len(recent) <= most:
-            if _are_among(keys, recent).all():
-                return names
-            if len(both := distinct(np.concatenate([recent, keys]))) <= most:
-                keys = both
         names = {key: self.by_key[key] for key in keys.tolist()}
         is_small = not self.has_extras or not any(map(extra_bytes, names.values()))
         if is_small and (2 * len(keys) >= len(recent) or len(keys) > 100):
