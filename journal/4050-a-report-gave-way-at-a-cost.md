@@ -8,6 +8,8 @@ Found by an independent test of the fix of entry 3665, run by a model: `third-ca
 
 **What failed.** The first version let the report count whenever the rollouts would cost anything. So a liar that scored everything beat a sound rerun with one unscored rollout, though the job had coverage to spare. An independent test of the fix, run by a model, showed that before it was released: `again-calls-redone-report-beats-rerun`.
 
+Another such test found two faults in the second version. It left out only a prefix of the reports, in an order that was not their cost, so one that was needed kept others (`third-core-needless-old-reports-count`). And a second redo of the worker voided the rerun with the report (`third-core-second-redo-voids-reruns`). Each report is now weighed by the coverage that it brings, and such a redo only reopens the shard.
+
 **What is left.** A goal reads the table while the job is open, so a job with a goal keeps the rule of entry 3665. It may want the shard again, and keeps no report aside.
 
 **The models' two exceptions to "a saved report counts".**

@@ -24,6 +24,7 @@ from tests.reducer.test_single_rollouts import Team, pairs
 pytestmark = pytest.mark.slow
 
 LIAR = Provenance("liar", token="red/0123456789ab.0")
+GAP = object()  # a rollout that is not sent
 
 
 async def redo_while_cut_off(world, worker=LIAR):
@@ -129,7 +130,8 @@ async def whole_report(team, shards, n, unscored=0):
 
 
 async def rerun(team, shard, scores):
-    await team.save([ReportedRollout("job", shard, *one, worker="sound") for one in enumerate(scores)])
+    sent = (one for one in enumerate(scores) if one[1] is not GAP)
+    await team.save([ReportedRollout("job", shard, *one, worker="sound") for one in sent])
 
 
 @pytest.mark.parametrize("size", ["rollouts_per_shard", "max_rollouts_per_shard"])
@@ -166,11 +168,35 @@ async def test_with_no_plan_it_loses_to_as_many_rollouts_as_it_has(world):
     assert await workers_at_close(team) == ["liar", "sound", "sound", "sound"]
 
 
+@pytest.mark.parametrize(
+    ("size", "scores"), [("rollouts_per_shard", [1, 1, 1, None]), ("max_rollouts_per_shard", [1, 1])]
+)
+@pytest.mark.parametrize("misses_rerun", [False, True])
+def test_a_second_redo_of_its_worker_spares_the_rerun(size, scores, misses_rerun):
+    async def story(world):
+        team = await Team(world).submit(**{"rollouts_per_shard": None, size: 4})
+        await team.report([0], worker="liar")
+        await team.call("redo", [], ["liar"])
+        await whole_report(team, [1, 2], len(scores))
+        await asyncio.sleep(1)
+        world.cuts.update(links_of(world, "n2") * misses_rerun)
+        await rerun(team, 1, scores)
+        redone = await team.call("redo", [], ["liar"])
+        assert (list(redone.shards), list(redone.reopened)) == ([2], [1])
+        await heal(team)
+        assert not any(job.table.seen()[:3].any() for job in team.replicas())
+        assert await workers_at_close(team) == ["sound"] * len(scores)
+        assert await team.report([1], worker="liar") == ["void"]
+
+    run(story)
+
+
 @pytest.mark.parametrize("is_sliced", [False, True])
 @pytest.mark.parametrize(
     ("size", "reruns", "min_coverage", "kept"),
     [
         ("max_rollouts_per_shard", [[1, 1], [1, 1]], 1, []),
+        ("max_rollouts_per_shard", [[1, GAP, 1], [1, 1]], 1, [1]),
         ("rollouts_per_shard", [[1, None, None, None], [1, 1, 1, None]], 0.75, []),
         ("rollouts_per_shard", [[1, None, None, None], [1, 1, 1, None]], 0.8, [1]),
         ("rollouts_per_shard", [[1, None, None, None], [1, 1, 1, None]], 1, [1, 2]),
@@ -184,7 +210,7 @@ def test_the_job_is_final_at_once_with_only_the_old_reports_that_it_needs(
         team = await Team(world).submit(**spec)
         await team.report([0], worker="liar")
         await team.call("redo", [], ["liar"])
-        await whole_report(team, [1, 2], len(reruns[0]))
+        await whole_report(team, [1, 2], len(reruns[1]))
         for shard, scores in enumerate(reruns, 1):
             await rerun(team, shard, scores)
         await team.send(pairs([0, 3]), worker="sound", generation=1)

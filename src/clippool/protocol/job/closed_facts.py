@@ -185,6 +185,7 @@ class FactsCache:
         head = _GATE_HEAD.pack(key, closed.closed_ms) + rules
         redone = body.result.redone
         singly = [(one.generation, one.rollouts) for one in redone if len(one.rollouts) > len(b"[]")]
+        reopened = [(one.generation, one.reopened) for one in redone if len(one.reopened) > len(b"[]")]
         facts = self._facts_cache[key] = ClosedFacts(
             body.id,
             closed.closed_ms,
@@ -193,7 +194,7 @@ class FactsCache:
             len(head),
             _floors_of([(one.generation, one.shards) for one in redone], spec.shards),
             _floors_of(singly, Layout.of(spec).rollouts) if singly else b"",
-            _floors_of([(one.generation, one.reopened) for one in redone], spec.shards) if singly else b"",
+            _floors_of(reopened, spec.shards) if reopened else b"",
             _partial_edges(body.result),
             body.owner,
             closed.format,

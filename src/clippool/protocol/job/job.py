@@ -13,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.coverage import metric_coverages, with_plan
+from clippool.model.coverage import metric_coverages, rollouts_run, with_plan
 from clippool.model.job import Cause, Failure
 from clippool.model.note import Note
 from clippool.model.provenance import PROVENANCE_FORMAT, Source
@@ -136,7 +136,7 @@ class JobReplica:
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))
             if any(one.keeps_coverage for one in redos):
-                self.table.is_covered_by = partial(_is_covered_by, self.spec)
+                self.table.spare_among = partial(_spare_among, self.spec)
             if workers := [name for one in redos if one.ends for name in one.without]:
                 self.table.drop_ended(workers, Outdated.by(redos, before + 1, only_ending=True))
             self.notes.drop_redos(self.redos)
@@ -344,7 +344,7 @@ class JobReplica:
             return (
                 sure
                 if sure == 1 or sure > self.spec.min_coverage + MAX_ERROR
-                else _coverage_with_singles(self.spec, self.table.seen(), self.table.short_rows())
+                else min(_coverages_with_singles(self.spec, self.table.seen(), self.table.short_rows()))
             )
         if not self.table.has_short():
             return self.table.count / self.spec.shards
@@ -423,18 +423,45 @@ def step_for(reason: Reason) -> Step:
     return "redo" if reason == "redo" else "cancel" if reason == "cancelled" else "result"
 
 
-def _coverage_with_singles(spec: Spec, seen: NDArray[np.bool_], short: Rows) -> float:
+def _coverages_with_singles(spec: Spec, seen: NDArray[np.bool_], short: Rows) -> list[float]:
     """`short` has the rows that lack some score, of the cells that are `seen`."""
     n, unscored = counts_of(spec, short[short["shard"] < spec.shards])
     full = int(np.count_nonzero(seen[: spec.shards])) - len(n)
     singles = tally(spec, seen, short, headline_column(spec))
     n = np.concatenate([n, singles.n, np.ones((full, n.shape[1]))])
     unscored = np.concatenate([unscored, singles.unscored, np.zeros(full)])
-    return min(metric_coverages(n, unscored, spec.shards, headline_column(spec)))
+    return metric_coverages(n, unscored, spec.shards, headline_column(spec))
 
 
-def _is_covered_by(spec: Spec, seen: NDArray[np.bool_], short: Rows) -> bool:
-    return _coverage_with_singles(spec, seen, short) >= spec.min_coverage
+def _spare_among(spec: Spec, whole: Rows, seen: NDArray[np.bool_], short: Rows) -> list[int]:
+    """The shards of those whole reports that the job can do without, cheapest first. Each has a rerun."""
+
+    def without(shards: list[int]) -> tuple[NDArray[np.bool_], Rows]:
+        left = seen.copy()
+        left[shards] = False
+        return left, short[left[short["shard"]]]
+
+    def slack(shards: list[int]) -> NDArray[np.float64]:
+        coverages = _coverages_with_singles(spec, *without(shards))
+        return np.array([(one - spec.min_coverage) * spec.shards for one in coverages])
+
+    shards: list[int] = whole["shard"].tolist()
+    if slack(shards).min() >= 0 or (left := slack([])).min() < 0:
+        return shards
+    reruns = tally(spec, *without(shards), first := headline_column(spec))
+    own = reruns.shards.searchsorted(shards)
+    before, after = (
+        n / rollouts_run(n, unscored, first)[:, None]
+        for n, unscored in (counts_of(spec, whole), (reruns.n[own], reruns.unscored[own]))
+    )
+    costs, spare = before - after, []
+    for at in costs.max(axis=1).argsort(kind="stable").tolist():
+        if (costs[at] <= left + MAX_ERROR).all():
+            left -= costs[at]
+            spare.append(shards[at])
+    while slack(spare).min() < 0:  # by rounding
+        spare.pop()
+    return spare
 
 
 def counts_of(spec: Spec, rows: Rows | Mapping[str, NDArray[Any]]) -> tuple[NDArray[Any], NDArray[Any]]:

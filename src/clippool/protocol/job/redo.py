@@ -5,6 +5,7 @@ that is named, or whose whole report is voided, loses all of its rollouts and pe
 
 A shard that loses a rollout and has no whole report is *reopened*: it takes none of an earlier generation,
 which could bring the void scores back and would win over their reruns. With a task, tickets see to that.
+So is one whose void whole report had only been kept beside a rerun, which stays. See `reports.ended`.
 """
 
 from typing import NamedTuple
@@ -64,7 +65,7 @@ def decide_redos(
     is_held = job.spec.close == "hold"
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count, layout = None, job.table.count, job.table.layout
-    has_singles = job.table.has_singles
+    has_singles, kept = job.table.has_singles, job.table.kept_for_coverage()
     decisions, work = list[RedoDecision](), 0
     for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
         request = rulings.in_force(asked, job.entry.owner if job.entry else None)
@@ -84,9 +85,15 @@ def decide_redos(
                 losses = losses_listed_in(
                     shards_of_cells(layout, cells), worker[cells], names.by_key, without
                 )
+        beside_reruns = kept[void[kept]] if request.workers else kept[:0]
+        void[beside_reruns] = False
         paint(void, named, True, first)
         rollouts = _void_singles(layout, void) if has_singles else ShardSet()
-        reopened = _reopened(layout, void, left) if rollouts and not job.spec.task else ShardSet()
+        reopened = ShardSet()
+        if (rollouts or len(beside_reruns)) and not job.spec.task:
+            reopened = _reopened(layout, void, left, beside_reruns)
+        void_shards = first + void[: layout.shards].nonzero()[0]
+        void[beside_reruns] = True
         lost = worker[first:end].compress((void & left[first:end])[: layout.losses_from])
         if job.spec.task and not (request.workers or request.request.startswith(OWN_REDO)):
             cells = first + (void & left[first:end])[: layout.losses_from].nonzero()[0]
@@ -95,7 +102,7 @@ def decide_redos(
             losses = {at: own for at, one in listed.items() if (own := afresh(one, is_restart=is_restart))}
         left[first:end] &= ~void
         count -= len(lost)
-        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void[: layout.shards].nonzero()[0]))
+        ranges, packed = fields_of(shards := ShardSet.of_sorted(void_shards))
         decisions.append(
             RedoDecision(
                 request.request,
@@ -137,9 +144,12 @@ def _void_singles(layout: Layout, void: NDArray[np.bool_]) -> ShardSet:
     return rollouts
 
 
-def _reopened(layout: Layout, void: NDArray[np.bool_], seen: NDArray[np.bool_]) -> ShardSet:
-    have_lost = by_rollout(layout, void)[0].any(axis=1)
-    return ShardSet.of_sorted(np.flatnonzero(have_lost & ~void[: layout.shards] & ~seen[: layout.shards]))
+def _reopened(
+    layout: Layout, void: NDArray[np.bool_], seen: NDArray[np.bool_], beside_reruns: NDArray[np.intp]
+) -> ShardSet:
+    have_lost = by_rollout(layout, void)[0].any(axis=1) & ~seen[: layout.shards]
+    have_lost[beside_reruns] = True
+    return ShardSet.of_sorted(np.flatnonzero(have_lost & ~void[: layout.shards]))
 
 
 def _span(shards: ShardSet) -> tuple[int, int]:

@@ -396,7 +396,6 @@ class Table:
         "cells",
         "generation",
         "handle",
-        "is_covered_by",
         "key",
         "layout",
         "outdated",
@@ -404,6 +403,7 @@ class Table:
         "planned",
         "room",
         "shards",
+        "spare_among",
         "tables",
     )
 
@@ -415,8 +415,8 @@ class Table:
         self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
-        # Set by a redo that `keeps_coverage`. It takes which cells have rows, and the short ones among those.
-        self.is_covered_by: Callable[[NDArray[np.bool_], Rows], bool] | None = None
+        # Set by a redo that `keeps_coverage`, to `job._spare_among`.
+        self.spare_among: Callable[[Rows, NDArray[np.bool_], Rows], list[int]] | None = None
         self._beaten: dict[int, bytes] = {}  # by shard: the cell that has given way, while it has no other
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
@@ -599,7 +599,7 @@ class Table:
         shards = distinct(shards_of_cells(self.layout, near))
         if self._beaten:
             self._review_beaten(shards.tolist())
-        is_strict = bool(self.is_covered_by)
+        is_strict = bool(self.spare_among)
         least = self.layout.per_shard if is_strict else self.planned or 1
         if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT >= least)]):
             return
@@ -633,30 +633,18 @@ class Table:
             found = beaten_at_a_cost(layout, self.planned, rows["shard"], sizes_of_rows(rows), are_older)
         return found[: len(whole)] & are_ending
 
-    def _spare(self) -> NDArray[np.intp]:
-        """The shards whose outdated whole reports a result leaves out: as many as its coverage allows."""
-        if not ((is_covered_by := self.is_covered_by) and self.has_singles and self._ending.generations):
+    def kept_for_coverage(self) -> NDArray[np.intp]:
+        """The shards whose outdated whole reports stay beside a rerun, only in case the job needs them."""
+        if not (self.spare_among and self.has_singles and self._ending.generations):
             return np.zeros(0, np.intp)
-        seen, filled = self.seen(), self._own(self.tables._filled) % MAY_BE_SHORT
-        shards: NDArray[np.intp] = (seen & (filled > 0))[: self.shards].nonzero()[0]
-        if not len(shards) or not len(shards := shards[self._are_beaten(self._rows_at(shards), False)]):
-            return shards
-        short = self.short_rows()
-        unscored = shards_of_cells(self.layout, short["shard"][short["shard"] >= self.shards])
-        shards = shards[np.bincount(unscored, minlength=self.shards)[shards].argsort(kind="stable")]
-
-        def is_short_without(count: int) -> bool:
-            left = seen.copy()
-            left[shards[:count]] = False
-            return not is_covered_by(left, short[left[short["shard"]]])
-
-        if not is_short_without(len(shards)) or is_short_without(0):
-            return shards
-        return shards[: bisect.bisect_left(range(1, len(shards)), True, key=is_short_without)]
+        are_begun = self._own(self.tables._filled)[: self.shards] % MAY_BE_SHORT > 0
+        shards: NDArray[np.intp] = (self._own(self.tables._seen)[: self.shards] & are_begun).nonzero()[0]
+        return shards[self._are_beaten(self._rows_at(shards), False)] if len(shards) else shards
 
     def _less_spare(self, reports: Reports, names: Names) -> Reports:
-        if not len(spare := self._spare()):
+        if not (self.spare_among and len(kept := self.kept_for_coverage())):
             return reports
+        spare = self.spare_among(self._rows_at(kept), self.seen(), self.short_rows())
         return reports_of(reports.array[~np.isin(reports.array["shard"], spare)], names)
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
@@ -800,7 +788,7 @@ class Table:
         """Void all the cells of `shards`, the scores of `rollouts`, and the whole reports of `reopened`."""
         tables = self.tables
         self._settle()
-        if rollouts:
+        if rollouts or reopened:
             self.grow_to(self.shards)
         if reopened and self._redone is None:
             self._redone = self._own(tables._floors)[: self.shards].copy()
