@@ -8,7 +8,7 @@
 
 **Fix.** A worker's life counts only until the attempt's news was due. If the worker was heard after that, the draw is aged until the worker last told the job of anything, and has no age if the attempt was never heard of. An earlier host's attempt that its worker never names keeps the age to which that host watched it.
 
-That alone did not pass the script: a host could outlive the cut, and move only after the wave. So its watch now names the attempts that seem never to have arrived, for a later host or a `from_job`.
+That alone did not pass the script: a host could outlive the cut, and move only after the wave. So its watch now names the attempts that seem never to have arrived, for a later host or a `from_job`. That includes an earlier host's attempts, since a job moves back when the cut heals.
 
 **Left.** If a host with quiet attempts is lost with an assignment, its worker's other news still ages that attempt, since a quiet one is named only when its worker is asked.
 

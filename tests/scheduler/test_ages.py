@@ -97,7 +97,14 @@ def test_sudden_waves_in_a_row_are_waves_even_early_in_a_job():
 
 
 @pytest.mark.parametrize(
-    "lost", ["assignments", "assignments, with the host", "assignments, then the host", "news"]
+    "lost",
+    [
+        "assignments",
+        "assignments, with the host",
+        "assignments, then the host",
+        "assignments, with two hosts",
+        "news",
+    ],
 )
 def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
     """From 3 s on, some messages are lost. At 7 s a wave takes the workers."""
@@ -120,6 +127,8 @@ def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
             7.1 if "then" in lost else 3.15,
             lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")),
         )
+    if "two" in lost:
+        fleet.at(7.1, lambda: fleet.kill_reducers(fleet.scheduler.host_of(job.id)))
     fleet.at(7, lambda: [fleet.kill(worker) for worker in range(4)])
     assert fleet.run() and job.closed_at and len(ages_of(job)) > 10 and max(ages_of(job)) < 0.8
 

@@ -87,11 +87,11 @@ class Timer:
             self._watch_at = now + (error_s := allowed_error_s(job.lengths.mean_s))
             # A worker that has started again under its name is not missing, but its last run is silent.
             since = now - (VOUCH_S + self._lease_s - LEASE_S if job.has_quiet else job.beat_s + LATE_NEWS_S)
-            oldest = takewhile(lambda one: one.heard_at < since, job.shards.live)
+            oldest = list(takewhile(lambda one: one.listed or one.heard_at < since, job.shards.live))
             unheard = [one for one in oldest if now > self._due_at(one)]
             overdue = {run_of(one.worker) for one in unheard}
             job.watcher.unarrived = frozenset(
-                (one.shard, one.number) for one in unheard if self._has_not_arrived(one)
+                (one.shard, one.number) for one in oldest if self._has_not_arrived(one)
             )
             job.watcher.has_quiet = job.has_quiet
             job.watcher.review(job.shards.of_worker.get, lambda run: run[0] in missing or run in overdue)
@@ -268,8 +268,10 @@ class Timer:
 
     def _has_not_arrived(self, attempt: Attempt) -> bool:
         """Its worker has told this job of other things since its first news was due."""
-        is_unheard = not (attempt.is_delivered or attempt.listed)
-        return is_unheard and self._job.watcher.heard_at(attempt.worker) > self._due_at(attempt)
+        watcher = self._job.watcher
+        if attempt.listed:
+            return attempt.listed.is_live and watcher.has_told_all(attempt.worker)
+        return not attempt.is_delivered and watcher.heard_at(attempt.worker) > self._due_at(attempt)
 
     def _has_outlived(self, fate: Fate, attempts: Sequence[Attempt], now: float) -> bool:
         """Whether fresh news came well after the supposed death, as when the matcher's letters are lost."""

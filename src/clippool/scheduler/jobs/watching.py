@@ -71,6 +71,10 @@ class Watcher:
     def heard_at(self, worker: Profile) -> float:
         return self._heard_at.get(run_of(worker), -math.inf)
 
+    def has_told_all(self, worker: Profile) -> bool:
+        """Of its attempts from the earlier host, whose news is due by the time that a job has moved."""
+        return not self._earlier.has_quiet and self._current.get(worker.id) == run_of(worker)
+
     def of_unheard(self, attempt: Attempt, listed: Listed) -> float:
         """For an earlier host's attempt. Unless it is quiet, a worker that had it would have told of it."""
         if self._earlier.has_quiet and (attempt.shard, listed.number) not in self._earlier.unarrived:
