@@ -4,6 +4,10 @@ import math
 
 import pytest
 
+from clippool.scheduler import quiet
+from clippool.scheduler.jobs.timing import Timer
+from clippool.wire.work import MAX_BEAT_S
+from tests.scheduler import test_ages
 from tests.scheduler.agents import AgentFleet, result_of
 from tests.scheduler.test_charges import resumed_on_a_new_fleet
 from tests.scheduler.test_late_orders import second_report
@@ -44,3 +48,12 @@ def test_a_copy_that_began_first_counts_on_a_host_that_is_new_to_the_workers():
 def test_identical_workers_do_not_differ_after_a_resume():
     doubts = resumed_on_a_new_fleet(lambda _: 0.5, at=3.7).doubts
     assert [doubt.cause for doubt in doubts] == ["redrawn"]
+
+
+@known("a quiet attempt is told of only when its worker is asked, so a new host takes silence for running")
+def test_a_lost_assignment_of_a_busy_host_that_is_lost_too_gets_no_age(monkeypatch):
+    monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    monkeypatch.setattr(Timer, "_beat_s", lambda *_: MAX_BEAT_S)  # as while other jobs wait
+    test_ages.test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(
+        "assignments, with the host"
+    )
