@@ -14,4 +14,4 @@ Found by an independent test of the connectors, run by a model: `clients-uneven-
 
 **Tests.** `test_a_killed_run_of_uneven_clusters_has_the_coverage_of_what_ran` and `test_an_empty_pending_list_gives_a_shards_size_and_hides_no_rerun`.
 
-**A regression.** An independent test of this fix, run by a model, had a `from_job` with fewer epochs refused for those planned rollouts (`again-calls-fewer-epochs-refused`). Empty lists past the new size are now dropped: `test_a_smaller_plan_may_drop_rollouts_that_were_only_planned`.
+**A regression.** An independent test of this fix, run by a model, had a `from_job` with fewer epochs refused for those planned rollouts (`again-calls-fewer-epochs-refused`). Dropping the empty lists past the new size let half-done shards pass for small ones again (`third-core-smaller-plan-forgets-sizes`, from a further such test). They now move to the new last rollout. The tests are the two `test_a_smaller_plan_*`.

@@ -417,6 +417,21 @@ async def test_a_smaller_plan_may_drop_rollouts_that_were_only_planned(world):
 
 
 @scenario
+async def test_a_smaller_plan_still_lacks_its_planned_rollouts_and_keeps_their_losses(world):
+    old = await Team(world, "old").submit(rollouts_per_shard=None, max_rollouts_per_shard=4)
+    await old.send(pairs(range(10), [2, 3]), scores=None, lost=(), is_pending=True)
+    await old.send([(0, 1)], scores=None, lost=(LOSS,), is_pending=True)
+    await old.send(pairs(range(10), [0]))
+    await old.call("cancel")
+    sizes = {"rollouts_per_shard": None, "max_rollouts_per_shard": 2}
+    new = await Team(world).submit(from_job="old", min_coverage=0.5, close="manual", **sizes)
+    await new.send([(0, 1)])
+    await new.call("end_map")
+    result = await new.result()
+    assert (result.rollouts, result.unscored, result.redrawn) == (11, 9, {LOSS.cause: 1})
+
+
+@scenario
 async def test_a_new_scheduler_learns_every_saved_score_and_loss(world):
     team = await Team(world).submit()
     await team.send([*pairs([0]), (1, 0)], seconds=2, team="", lost=())

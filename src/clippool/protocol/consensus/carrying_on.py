@@ -53,9 +53,10 @@ def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) 
             if rows is scores and are_beaten.any():  # they go, but not the flags that they cause
                 reports = folded(old, taken).array
                 whole = reports[np.isin(reports["shard"], whole["shard"])]
-            if rows is losses:  # a rollout that was only planned need not fit in a smaller plan
-                are_beaten |= _are_only_planned(rows, before, names, layout.per_shard)
-            singles.append(_moved(_kept(rows, ~are_beaten), before, spec, start))
+            kept = _kept(rows, ~are_beaten)
+            if rows is losses:
+                kept = _with_plans_cut(kept, before, names, layout.per_shard)
+            singles.append(_moved(kept, before, spec, start))
     if adds_rollouts and (are_smaller := (sizes := sizes_of_reports(old, whole)) < layout.per_shard).any():
         apart = unfolded(layout, whole[are_smaller], sizes[are_smaller], names)
         whole, names = whole[~are_smaller], {**names, **apart.names}
@@ -65,14 +66,18 @@ def in_new_cells(spec: Spec, old: Spec, taken: Reports, *, adds_rollouts: bool) 
     return Reports(items.take(order).tobytes(), names, taken.metrics)
 
 
-def _are_only_planned(
-    losses: Rows, layout: Layout, names: Mapping[int, Source], first: int
-) -> NDArray[np.bool_]:
-    """Which of these pending lists are empty, and of rollouts from this number on."""
-    found: NDArray[np.bool_] = (losses["shard"] - layout.losses_from) % layout.per_shard >= first
-    sources = map(names.__getitem__, losses["worker"][found].tolist())
-    found[found] = [isinstance(one, str) or not one.lost for one in sources]
-    return found
+def _with_plans_cut(losses: Rows, layout: Layout, names: Mapping[int, Source], size: int) -> Rows:
+    """An empty pending list only gives a size. One past the new `size` moves to the last rollout."""
+    past = (losses["shard"] - layout.losses_from).astype(np.int64) % layout.per_shard - (size - 1)
+    are_cut = past > 0
+    sources = map(names.__getitem__, losses["worker"][are_cut].tolist())
+    are_cut[are_cut] = [isinstance(one, str) or not one.lost for one in sources]
+    if not are_cut.any():
+        return losses
+    losses["shard"] = losses["shard"] - past * are_cut
+    are_first = np.zeros(len(losses), bool)  # a list that was in that cell already comes first
+    are_first[np.unique(losses["shard"], return_index=True)[1]] = True
+    return _kept(losses, are_first)
 
 
 def _kept(rows: Rows, stays: NDArray[np.bool_]) -> Rows:
