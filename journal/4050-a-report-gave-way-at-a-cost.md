@@ -10,7 +10,7 @@ Found by an independent test of the fix of entry 3665, run by a model: `third-ca
 
 Another such test found two faults in the second version. It left out only a prefix of the reports, in an order that was not their cost, so one that was needed kept others (`third-core-needless-old-reports-count`). And a second redo of the worker voided the rerun with the report (`third-core-second-redo-voids-reruns`). Each report is now weighed by the coverage that it brings, and such a redo only reopens the shard.
 
-**What is left.** A goal reads the table while the job is open, so a job with a goal keeps the rule of entry 3665. It may want the shard again, and keeps no report aside.
+**What is left.** A goal reads the table while the job is open, so a job with a goal keeps the rule of entry 3665. It may want the shard again, and keeps no report aside. And a job that is cancelled before it is covered leaves out all such reports, so its `from_job` can be `incomplete`, as in 0.14 (`third-core-cancel-erases-needed-reports`).
 
 **The models' two exceptions to "a saved report counts".**
 

@@ -12,8 +12,9 @@ from clippool.server import jobs
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response
 from tests.known_issues.test_bounds import known
+from tests.reducer.test_ended_rows import rerun, whole_report
 from tests.reducer.test_generations import scenario
-from tests.reducer.test_single_rollouts import Team
+from tests.reducer.test_single_rollouts import Team, pairs
 
 pytestmark = pytest.mark.slow
 
@@ -51,3 +52,18 @@ async def test_a_shard_of_a_job_with_a_goal_still_counts_once_its_old_whole_repo
 @known("a change of labels names the key that it removes, which etcd's files keep after a deletion")
 def test_the_ledger_never_gets_the_key_of_a_submitted_label():
     assert "own-key" not in repr(Amendment().labelled({}, 1, base={"own-key": "value"}))
+
+
+@known("a job that closes short of its coverage keeps no old whole report that has a rerun")
+@scenario
+async def test_a_from_job_has_the_old_whole_report_that_its_cancelled_job_would_have_needed(world):
+    team = await Team(world).submit(shards=3, min_coverage=0.9)
+    await team.report([0], worker="liar")
+    await team.call("redo", [], ["liar"])
+    await whole_report(team, [1], 4)
+    await rerun(team, 1, [1, None, None, None])
+    await team.call("cancel")
+    after = await Team(world, "next").submit(shards=3, min_coverage=0.9, from_job="job")
+    await after.send(pairs([0, 2]), worker="sound")
+    await asyncio.sleep(3)
+    assert (await after.read()).status == "final"

@@ -137,7 +137,7 @@ async def rerun(team, shard, scores):
 @pytest.mark.parametrize("size", ["rollouts_per_shard", "max_rollouts_per_shard"])
 @pytest.mark.parametrize(
     ("scores", "gives_way"),
-    [([1, 1], False), ([None] * 4, False), ([1, None, None, None], True), ([1, 1, 1, 1], True)],
+    [([1, 1], False), ([None] * 4, False), *(([1] * n + [None] * (4 - n), True) for n in (1, 3, 4))],
 )
 @pytest.mark.parametrize("is_late", [False, True])
 def test_its_shard_stays_counted_and_it_gives_way_to_as_many_rollouts(size, scores, gives_way, is_late):
@@ -153,6 +153,8 @@ def test_its_shard_stays_counted_and_it_gives_way_to_as_many_rollouts(size, scor
             team = await Team(world, "next").submit(from_job="job", **{"rollouts_per_shard": None, size: 4})
         await asyncio.sleep(3)
         assert list((await team.read()).progress.counted) == [1]
+        goes_at_once = gives_way if is_late else scores.count(1) >= 3
+        assert [job.table.seen()[1] for job in team.replicas()] == [not goes_at_once] * 3
         assert ("liar" not in await workers_at_close(team)) == gives_way
 
     run(story)
