@@ -122,7 +122,10 @@ def test_an_agents_error_in_any_epoch_of_a_reduced_rollout_earns_the_declared_sc
     async def act(state):
         assert state.epoch != raises_in
 
-    run = clippool.inspect.RolloutFunction(lambda: task_with(act, epochs=Epochs(2, "max")), **options())
+    async def zero(state):
+        return 0
+
+    run = clippool.inspect.RolloutFunction(lambda: task_with(act, zero, epochs=Epochs(2, "max")), **options())
     with pytest.raises(RuntimeError) as raised:
         asyncio.run(run(first_rollout(run)))
     assert not is_of_set_up(raised.value)
