@@ -31,6 +31,7 @@ def test_an_error_in_a_later_epoch_does_not_replace_a_pass_that_max_would_keep(t
         if state.epoch == 2:
             raise ValueError
 
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
     monkeypatch.setenv("AGENT_FOLDER", str(tmp_path))
     run = clippool.inspect.RolloutFunction(lambda: task_with(act, epochs=Epochs(2, "max")), **options())
     earns_declared_score = False
