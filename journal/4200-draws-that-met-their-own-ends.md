@@ -35,6 +35,7 @@ These are 12 such jobs of 400 draws with a tenth lost, in the worst of three fle
 | Steady loss | 0.62, 1.35 | 0.15, 0.45 | 0.27, 0.38 | 0.13, 0.32 | 0.07, 0.06 | 0.19, 0.29 |
 
 In the first column every death comes before the next heartbeat, so the two cannot be told apart. The stand-in is then used, as 0.12 promised and did. A steady loss there needs each machine to go every 3 s.
+At first the plain mean length decided that, so a majority of brief draws hid the deaths of long ones (`third-draws-quick-majority-hides-long-losses`, at 1.6). Lengths now weigh by their time. The table is from before that.
 
 **The price.** A steady loss sometimes looks like killers, which adds up to 0.1 with exact ages. `clip_bound` grows by the whole correction for such draws, from 0.8 to 3.8 standard errors in the fourth row's passes.
 

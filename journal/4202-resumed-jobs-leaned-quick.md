@@ -24,6 +24,7 @@ Biases in standard errors, in virtual time. A job has 400 rollouts on 96 slots, 
 **What failed.** At first a draw was hung if hardly any stand-in outlasted it. An independent test, run by a model (`again-draws-quicker-resume-leans-quick`), resumed a job on quicker machines, and it leaned by 4.3 standard errors.
 Asking instead that hardly any draw had ended past half its age let a dozen truly long draws score 80 hung ones (`again-draws-few-long-draws-score-the-hung`).
 Now the hung share is that of the stand-ins that are missing past half the age, and only if draws were not still ending just before it. That script went from -3.2 to -0.5.
+Stand-ins that ran three times as slowly also reached the hung draws' ages (`third-draws-slower-resume-scores-the-hung`, at -4). Their lengths are now scaled by how much slower their quickest are.
 Draws that the earlier job never began still dilute that share, which leaves about 0.5 to slow outcomes (`tests/known_issues/test_verdicts.py`). The same test (`again-draws-hung-suite-scored-as-slow`) hung a quick group beside a slow one, whose lengths made those ages look ordinary. Each group is now judged by itself.
 Ages at first ran on to the latest start of any attempt, by up to a second. In a run like that of 3611, 61 resumed jobs then leaned to slow outcomes, by 0.03 to 0.36 in three seeds.
 The table is from before those changes.

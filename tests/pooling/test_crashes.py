@@ -193,3 +193,23 @@ def rolling(seed, draws, passes_s, failures_s, deaths_s):
 @pytest.mark.parametrize("times", [[(6, 14), (14, 22), (8, 19)], [(12, 24), (40, 44), (13, 25)]])
 def test_machines_that_begin_to_go_after_the_draws_began_are_corrected_for(times):
     assert abs(np.mean([rolling(seed, 200, *times) for seed in range(30)])) < 0.25
+
+
+def test_stand_ins_that_run_more_slowly_do_not_make_hung_draws_pass_for_slow_outcomes():
+    rng, shape = np.random.default_rng(0), (400, 1)
+    passes, is_lost = 1.0 * (rng.random(shape) < 0.5), rng.random(shape) < 0.2
+    seconds = np.where(passes, 0.3, 1.5) * rng.uniform(0.7, 1.3, shape) * np.where(is_lost, 3, 1)
+    result = pooled(
+        passes, np.full(shape, ""), None, seconds, rng.uniform(4.5, 5, shape) * is_lost, "retried"
+    )
+    assert result.estimate == pytest.approx(passes.mean(), abs=0.006)
+
+
+def test_a_majority_of_brief_draws_does_not_make_the_deaths_of_long_ones_pass_for_killers():
+    rng, shape = np.random.default_rng(0), (2000, 1)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.94)
+    first_s, again_s = np.where(scores, 0.05, 6) * rng.uniform(0.9, 1.1, scores.shape)
+    ages = rng.exponential(15, shape)
+    counted, seconds = np.where(is_lost := ages < first_s, (again, again_s), (first, first_s))
+    result = pooled(counted, np.full(shape, ""), None, seconds, ages * is_lost, "died")
+    assert result.estimate == pytest.approx(first.mean(), abs=0.003)

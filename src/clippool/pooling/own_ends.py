@@ -26,9 +26,10 @@ from clippool.pooling.survey import fade
 ERRORS, MAX_MARGIN = 1.5, 0.4  # a share so near to none, or to the most that is possible, is taken as that
 AGE_ERROR = 0.05  # the share of killers that errors in the ages can feign
 ONE_AGE = 0.2  # of the spread of the lengths. From twice that, ages are not those of one moment
-BRIEF_S = 0.5  # draws of this mean length end between heartbeats, so each death is taken to have a killer
+BRIEF_S = 0.5  # if most time goes to draws so brief, ages say nothing, so each death is taken for a killing
 MAX_EFFECT = 4.0  # of correcting a killer, over that of correcting a draw that a machine took
 HUNG = 2.0  # a length counts as near an age within this factor, since a later job may run quicker
+SLOWER = 1.5  # from this factor, the later job is taken to run more slowly
 FEW_LONG = 0.25  # draws that were still ending, for each stand-in that should outlast its lost draw
 
 
@@ -44,6 +45,11 @@ class _Lengths(NamedTuple):
         at = ((group >= 0) & (seconds > MIN_AGE_S)).nonzero()[0]
         at = at[length_keys(group[at], seconds[at]).argsort(kind="stable")]
         return cls(group[at], seconds[at].astype(float))
+
+    def quick_s(self, group: Ints) -> Floats:
+        """The length that a tenth of each of these groups stay under, or 0 if it has none."""
+        start, end = self.group.searchsorted(group), self.group.searchsorted(group, "right")
+        return np.append(self.seconds, 0)[start + (end - start) // 10] * (end > start)
 
     def reaching(self, group: Ints, seconds: Floats) -> Ints:
         """How many of each of these groups ran so long."""
@@ -125,7 +131,10 @@ def _killers(lost: _Lengths, most: float, finished: _Lengths, lives: _Lengths) -
     share = most * (1 - fade(share, low, max((most - margin) / low, 1.5)))
     if len(ages) >= WITNESSES:  # machines that go together take draws that began together at one age
         share *= 1 - fade(_spread(ages), ONE_AGE * _spread(finished.seconds[each_end > 0]) + TINY, 2.0)
-    return float(share + (most - share) * fade(total(each_end * finished.seconds), BRIEF_S, 1.5))
+    time_s = each_end * finished.seconds  # machines take draws in proportion to this
+    return float(
+        share + (most - share) * fade(total(time_s * finished.seconds) / total(time_s), BRIEF_S, 1.5)
+    )
 
 
 def _effect_of_killers(stand_ins: StandIns) -> float:
@@ -148,7 +157,12 @@ def _hung(group: Ints, age_s: Floats, again_s: Floats, finished: _Lengths, lives
     near_s, again = age_s / HUNG, _Lengths.of(group, again_s)
     as_old, first = (lives.reaching(group, own) - again.reaching(group, own) for own in (near_s, 0 * age_s))
     expected = np.bincount(group, np.clip(as_old / np.maximum(first, 1), 0, 1))[group] + TINY
+    ending = np.subtract(
+        *(finished.reaching(group, own) - again.reaching(group, own) for own in (near_s, age_s))
+    )
+    # If even the quickest stand-ins are slow, the later job ran more slowly, and their lengths say less.
+    slowness = again.quick_s(group) / (finished.quick_s(group) + TINY)
+    again_s = again_s / np.where(slowness > SLOWER, slowness, 1.0)
     missing = np.maximum(expected - np.bincount(group, ~(again_s < near_s))[group], 0.0)
     is_clear = 1 - fade(missing / np.sqrt(expected), ERRORS, 1.5)
-    ending = finished.reaching(group, near_s) - finished.reaching(group, age_s)
     return missing / expected * is_clear * fade(ending, FEW_LONG * expected, 2.0)
