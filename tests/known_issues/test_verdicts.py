@@ -4,6 +4,7 @@ from statistics import mean
 
 import pytest
 
+from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, rolling
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
@@ -65,3 +66,10 @@ def test_machines_that_go_while_draws_that_began_together_end_leave_no_bias():
 @known("reports do not say which draws the earlier job began, so later ones make its hangs look rarer")
 def test_a_job_that_is_resumed_midway_with_hung_and_long_draws_has_no_bias():
     assert abs(mean(hung_and_long(280))) < 0.006
+
+
+@known("workers that lose half of their passes, and share only slow shards' tails, are too faint to find")
+def test_a_tenth_of_the_workers_that_lose_half_of_their_passes_leave_no_bias():
+    """The interval's room for them is about as large as that bias, so it covers 91% of the time."""
+    bias, *_ = shared_shards.measure(shared_shards.Fleet("helpers", "halved"), trials=3, seed=0)
+    assert abs(bias) < 0.25
