@@ -1,11 +1,15 @@
 """Open bugs of the estimator."""
 
+import random
+from itertools import pairwise
 from statistics import mean
 
 import pytest
 
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
+from clippool import pool
+from clippool.model.report import summarize
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, rolling
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
@@ -73,3 +77,14 @@ def test_a_tenth_of_the_workers_that_lose_half_of_their_passes_leave_no_bias():
     """The interval's room for them is about as large as that bias, so it covers 91% of the time."""
     bias, *_ = shared_shards.measure(shared_shards.Fleet("helpers", "halved"), trials=3, seed=0)
     assert abs(bias) < 0.25
+
+
+@known("shards too uneven to weigh alike are weighed by precision, and mild skew looks like chance")
+def test_skewed_documents_in_uneven_shards_have_their_plain_mean():
+    rng = random.Random(1)
+    scores = [rng.gauss(15, 40) if rng.random() < 0.15 else rng.gauss(0, 4) for _ in range(816)]
+    shards = [
+        scores[at + start : at + end] for at in range(0, 816, 12) for start, end in pairwise([0, 4, 9, 12])
+    ]
+    pooled = pool(*zip(*map(summarize, shards), strict=True), max_rollouts_per_shard=5)
+    assert pooled.estimate == pytest.approx(mean(scores), abs=pooled.stderr / 4)
