@@ -42,3 +42,5 @@ At first the plain mean length decided that, so a majority of brief draws hid th
 **What cannot be told apart.** If a draw is as likely to end at any age, killers and machines give the same ages. And a draw that hangs until a fixed, ordinary age and then kills sends the reports of one that ran out of memory at that age. The second is assumed. The interval holds both.
 
 **Test.** `tests/pooling/test_crashes.py`, and `tests/known_issues/test_verdicts.py` for brief draws and for those machines.
+
+**One long draw.** A further independent test, run by a model, added one draw of 30 s to 2,000 brief ones, and the bias rose to 4.7 standard errors. The rule for brief draws went by a mean that weighed each length by itself. It now goes by the length under which half of the time is spent (`test_one_long_draw_does_not_hide_that_brief_ones_kill`).

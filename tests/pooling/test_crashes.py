@@ -205,6 +205,16 @@ def test_stand_ins_that_run_more_slowly_do_not_make_hung_draws_pass_for_slow_out
     assert result.estimate == pytest.approx(passes.mean(), abs=0.006)
 
 
+def test_one_long_draw_does_not_hide_that_brief_ones_kill():
+    rng, shape = np.random.default_rng(0), (2000, 1)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = np.where(scores, 0.1, 0.4) * rng.uniform(0.9, 1.1, scores.shape)
+    counted, seconds = np.where(is_lost := rng.random(shape) < 0.1, (again, again_s), (first, first_s))
+    seconds[is_lost.argmin()] = 30
+    result = pooled(counted, np.full(shape, ""), None, seconds, 0.4 * is_lost, "died")
+    assert result.estimate == pytest.approx(first.mean(), abs=0.015)
+
+
 def test_a_majority_of_brief_draws_does_not_make_the_deaths_of_long_ones_pass_for_killers():
     rng, shape = np.random.default_rng(0), (2000, 1)
     first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.94)

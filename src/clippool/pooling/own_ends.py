@@ -131,10 +131,10 @@ def _killers(lost: _Lengths, most: float, finished: _Lengths, lives: _Lengths) -
     share = most * (1 - fade(share, low, max((most - margin) / low, 1.5)))
     if len(ages) >= WITNESSES:  # machines that go together take draws that began together at one age
         share *= 1 - fade(_spread(ages), ONE_AGE * _spread(finished.seconds[each_end > 0]) + TINY, 2.0)
-    time_s = each_end * finished.seconds  # machines take draws in proportion to this
-    return float(
-        share + (most - share) * fade(total(time_s * finished.seconds) / total(time_s), BRIEF_S, 1.5)
-    )
+    order = finished.seconds.argsort()
+    time_s = (each_end * finished.seconds)[order].cumsum()  # machines take draws in proportion to this
+    usual_s = finished.seconds[order[time_s.searchsorted(time_s[-1] / 2)]]
+    return float(share + (most - share) * fade(usual_s, BRIEF_S, 1.5))
 
 
 def _effect_of_killers(stand_ins: StandIns) -> float:
