@@ -20,3 +20,12 @@
 | CPU seconds of both workloads, with the load | 210, 263, 241 | 267, 270, 263 |
 
 The median CPU is 11% higher, and just above the old range. The other times overlap. The costs to backups, the ledger and the connectors were not timed.
+
+**Against 0.14.0.** The same workloads, with seeds 7301 to 7303, ran on 0.14.0 and `561c730e` on a quiet host.
+
+| | 0.14.0 | With the fixes |
+|---|---|---|
+| Bias in standard errors | -0.05, -0.04, -0.14 | -0.01, -0.05, -0.05 |
+| The burst's p99 in ms | 213, 221, 180 | 194, 198, 180 |
+| The service's CPU seconds for a million reports | 7.0, 5.8, 5.0 | 5.8, 6.2, 5.0 |
+| CPU seconds of both workloads, with the load | 215, 185, 184 | 198, 208, 182 |

@@ -49,7 +49,7 @@ def test_two_reducers_are_never_compared(log):
     paths = log("mean"), log("max")
     for question in compare, regressed, lambda *both: rank(both):
         with pytest.raises(Conflict, match=r"'mean', and .* by 'max of 4'"):
-            question(*map(read_files, paths))
+            question(*(read_files(path, name=name) for path, name in zip(paths, "ab", strict=True)))
     assert compare(*(read_files(path, filter_name="mean") for path in paths)).difference == 0
 
 
