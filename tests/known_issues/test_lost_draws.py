@@ -12,7 +12,6 @@ from tests.scheduler.agents import AgentFleet, result_of
 from tests.scheduler.test_charges import resumed_on_a_new_fleet
 from tests.scheduler.test_late_orders import second_report
 from tests.scheduler.test_slow_host import LATE, beside
-from tests.scheduler.test_waves_or_killers import with_killers
 
 pytestmark = pytest.mark.slow
 
@@ -58,10 +57,3 @@ def test_a_lost_assignment_of_a_busy_host_that_is_lost_too_gets_no_age(monkeypat
     test_ages.test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(
         "assignments, with the host"
     )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stand-in kills, so they pass for a wave")
-@pytest.mark.parametrize("kills_s", [(11, 11.3), (11, 11)])
-def test_first_draws_that_kill_their_workers_together_are_unknown_if_no_later_one_does(kills_s):
-    result, firsts = with_killers(3, kills_s, 60)
-    assert (result.unknown_draws or 0) >= firsts.count(False)

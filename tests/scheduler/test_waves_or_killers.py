@@ -1,7 +1,6 @@
 """A death without notice is excused only on evidence that the worker's draws did not cause it."""
 
 import math
-from itertools import product
 from random import Random
 from statistics import mean
 
@@ -56,12 +55,9 @@ def with_killers(seed, kills_s, workers, zones=()):
     return result_of(job), [*firsts.values()]
 
 
-@pytest.mark.parametrize(
-    ("seed", "kills_s"),
-    [*product(range(4), [(11, 14), (11, 12.5)]), *product(range(3), [(11, 11.3), (11, 11)])],
-)
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("kills_s", [(11, 14), (11, 12.5), (11, 11.3), (11, 11)])
 def test_first_draws_that_kill_their_workers_together_are_unknown(seed, kills_s):
-    """No stand-in kills in the fourth seed, so there only ragged deaths differ from a wave."""
     result, firsts = with_killers(seed, kills_s, 60)
     assert result.unknown_draws >= firsts.count(False) and result.interval[0] < mean(firsts)
 
