@@ -16,6 +16,15 @@ os.environ[STOP_ON_ERROR] = "1"
 
 
 @pytest.fixture(scope="session")
+def tmp_path_factory(tmp_path_factory):
+    """Never the same folder twice. pytest would give a passed test's path to a later test or run, and a
+    node's witnesses, which are kept in the machine's memory under that path, would come with it."""
+    make = tmp_path_factory.mktemp
+    tmp_path_factory.mktemp = lambda name, **options: make(f"{name[:20]}-{uuid.uuid4().hex[:9]}", **options)
+    return tmp_path_factory
+
+
+@pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """Three nodes that many tests share: use job ids of your own, and inject no faults."""
     with LocalCluster(tmp_path_factory.mktemp("cluster"), reducers=1) as running:
@@ -46,12 +55,13 @@ def pytest_sessionfinish():
     shutil.rmtree(clippool.program.folder, ignore_errors=True)  # what tests gave up on purpose
 
 
-@pytest.fixture(autouse=True)
-def plain_asyncio_run(request):
-    """Inspect replaces `asyncio.run` in its whole process, with one that never closes its loop."""
-    if request.path.parent.name not in ("client", "storage"):
-        yield
-        return
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(asyncio, "run", asyncio.runners.run)
-        yield
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup():
+    """Inspect replaces `asyncio.run` in its whole process, with one that never closes its loop. One test's
+    tasks would so run on in the next. Only a call from within a running loop needs that one."""
+
+    def run(main, **options):
+        return (nesting if asyncio._get_running_loop() else asyncio.runners.run)(main, **options)
+
+    if (nesting := asyncio.run).__module__.startswith("nest_asyncio"):
+        asyncio.run = run

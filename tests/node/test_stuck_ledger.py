@@ -11,6 +11,7 @@ import ssl
 import time
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -48,6 +49,13 @@ def spare(tmp_path):
     os.close(folder.lock_fd)
 
 
+def mock_sleep(monkeypatch, **options):
+    """In that module alone, since the SDK's thread may be sleeping too."""
+    sleep = mock.AsyncMock(**options)
+    monkeypatch.setattr(module, "asyncio", SimpleNamespace(**vars(asyncio) | {"sleep": sleep}))
+    return sleep
+
+
 def test_a_drained_member_that_is_off_has_its_seat_taken():
     nodes = [replace(NODES[0], draining=True), *NODES[1:]]
     seated = {node.name for node in reseated(nodes, ["n0"], ["n5"]) if node.ledger}
@@ -75,7 +83,7 @@ def test_each_recovery_of_a_lost_ledger_gives_other_member_ids(spare):
 def test_a_new_member_is_left_to_wait_for_a_name_that_does_not_resolve(spare, monkeypatch):
     spare._folder.adopt(Roster(9, [NODES[0]]))
     monkeypatch.setattr(socket, "getaddrinfo", mock.Mock(side_effect=socket.gaierror))
-    monkeypatch.setattr(asyncio, "sleep", sleep := mock.AsyncMock())
+    sleep = mock_sleep(monkeypatch)
     asyncio.run(spare._end_stuck_start(child := mock.Mock()))
     assert child.kill.called and sum(call.args[0] for call in sleep.call_args_list) > 30
 
@@ -132,7 +140,7 @@ def test_a_voter_that_missed_a_start_is_told_of_it_again(spare, monkeypatch):
     spare._folder.adopt(Roster(9, NODES[:5]))
     start, asked = spare._announce(resumes=False).start, []
     spare.applied_index, spare._link.reports = 9, reports
-    monkeypatch.setattr(asyncio, "sleep", mock.AsyncMock(side_effect=[None] * 100))
+    mock_sleep(monkeypatch, side_effect=[None] * 100)
     asyncio.run(for_many_rounds())
     assert asked == [(["n0", "n1", "n2", "n3"], start), (["n0"], start), (["n0"], start)]
 
@@ -147,7 +155,7 @@ def test_a_member_of_three_asks_again_for_a_start_that_it_lacks(spare, monkeypat
         spare.witness.hear(Announcement(name, 1, resumes=False))
     answer = {"n0": MemberReport(roster=spare._folder.known.roster, led=True, starts={"n0": 2})}
     spare.applied_index, spare._link.reports = 9, mock.AsyncMock(side_effect=[{}, {}, answer])
-    monkeypatch.setattr(asyncio, "sleep", mock.AsyncMock(side_effect=[None] * 100))
+    mock_sleep(monkeypatch, side_effect=[None] * 100)
     asyncio.run(for_many_rounds())
     assert spare.witness.starts["n0"] == 2 and spare._link.reports.call_count == 3
 
