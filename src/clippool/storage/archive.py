@@ -257,6 +257,8 @@ class Archive:
             self._results.erase(
                 sorted(set(results).difference(self.index("results").get_many(wanted).tolist()))
             )
+            for part in self._parts:
+                part.store.erase_gaps(set(keys))
 
         await self._write(erase)
         return unreadable

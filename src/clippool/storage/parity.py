@@ -10,7 +10,7 @@ the segment. So no failure here fails the store. Any thread may call.
 
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -34,6 +34,12 @@ logger = logging.getLogger(__name__)
 
 def _pages(size: int) -> int:
     return -(-size // PAGE_BYTES)
+
+
+def pages_in(part: range) -> Iterator[range]:
+    """These bytes, divided where pages end."""
+    for at in range(part.start - part.start % PAGE_BYTES, part.stop, PAGE_BYTES):
+        yield range(max(at, part.start), min(at + PAGE_BYTES, part.stop))
 
 
 def _stripes(start: int, end: int) -> range:
@@ -126,6 +132,13 @@ class Parity:
                         name, stripe // STRIPE_BYTES * 2 * COPY_BYTES, bytes(2 * COPY_BYTES), sync=True
                     )
             write()
+
+    def cut(self, name: str, length: int) -> None:
+        """Drop the blocks of the stripes that a segment lost when it was cut to this length."""
+        size = len(_stripes(0, length)) * 2 * COPY_BYTES
+        with self._lock, suppress(FileNotFoundError):
+            if self._folder.read(name, size, 1):
+                self._folder.truncate(name, size)
 
     def ends_at(self, name: str, size: int) -> bool:
         """Whether the segment is known to have been durable at just this size."""

@@ -6,7 +6,7 @@ stored twice, under checksums of their own, so a record whose payload rots still
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -123,6 +123,17 @@ def scan(folder: Folder, name: str, size: int, at_least: int) -> tuple[list[Row]
         else:
             break
     return rows, at, is_whole and durable <= at
+
+
+def gaps(rows: Iterable[Row], length: int) -> Iterator[range]:
+    """The bytes of a segment that are in none of these records."""
+    end = MARK_BYTES
+    for at, size in sorted(row[3:] for row in rows):
+        if at > end:
+            yield range(end, at)
+        end = max(end, at + HEADER_BYTES + size)
+    if length > end:
+        yield range(end, length)
 
 
 def _next_header(folder: Folder, name: str, start: int, size: int) -> int:

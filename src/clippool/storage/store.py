@@ -11,7 +11,7 @@ not in the index was never stored, unless `intact` is false. One thread writes, 
 import errno
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import groupby
@@ -26,7 +26,7 @@ from clippool.storage import segment
 from clippool.storage.checksums import Checksums
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of
-from clippool.storage.parity import STRIPE_BYTES, Parity
+from clippool.storage.parity import STRIPE_BYTES, Parity, pages_in
 from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Row, Slice, file_name
 from clippool.storage.witness import Witness, sound_rows
 
@@ -90,6 +90,7 @@ class SegmentStore:
         self._deferred: deque[Callable[[], None]] = deque()  # writes that opening the store needs, in order
         self._is_damaged = False  # found while opening, and not yet in the manifest
         self._rotten = -1  # the last segment in which a record was found bad while it grew
+        self._with_gaps: set[int] = set()  # full segments with bytes that damage has left in no row
         sizes = folder.sizes()
         witnessed = witness.numbers() if witness else set()
         self._manifest = self._read_manifest(sizes, witnessed)
@@ -214,6 +215,7 @@ class SegmentStore:
                     lengths[number] = end
                     self._deferred.append(partial(self._save_table, number))
             self._widen(number, table)
+            self._note_gaps(number, table, lengths[number])
             if number in with_erased:
                 table = table.compress(~np.isin(places(number, table), erased))
             keys, at = table["key"], places(number, table)
@@ -271,6 +273,10 @@ class SegmentStore:
             new = Span(int(times.min()), int(times.max()), int(tags.min()), int(tags.max()))
             old = self.spans.get(number, new)
             self.spans[number] = Span(*(f(a, b) for f, a, b in zip((min, max) * 2, old, new, strict=True)))
+
+    def _note_gaps(self, number: int, table: Rows, length: int) -> None:
+        if MARK_BYTES + HEADER_BYTES * len(table) + int(table["size"].sum()) < length:
+            self._with_gaps.add(number)
 
     def _stored_table(self, number: int) -> Rows | None:
         stored = verified(self.folder.read(file_name(number, "table")))
@@ -401,8 +407,9 @@ class SegmentStore:
             length = self.folder.sizes().get(file_name(number), length)
         if self._checksums:
             self._checksums.save(number)
-        self._write_table(number, self.table(number))
+        self._write_table(number, table := self.table(number))
         self._start_segment(self._manifest.lengths | {number: length}, number + 1)
+        self._note_gaps(number, table, length)
         del self._rows[number]
 
     def _start_segment(self, lengths: dict[int, int], number: int) -> None:
@@ -488,15 +495,40 @@ class SegmentStore:
             rows = table.compress(np.isin(places(number, table), np.array(erasing, np.uint64)))
             for key, _, _, at, _ in rows.tolist():
                 self.index.discard(key, number << 32 | at)
-            for _, in_stripe in groupby(rows.tolist(), lambda row: row[3] // STRIPE_BYTES):
-                self._zero(
-                    number, [range(at + HEADER_BYTES, at + HEADER_BYTES + size) for *_, at, size in in_stripe]
-                )
+            self._zero(
+                number, [range(at + HEADER_BYTES, at + HEADER_BYTES + size) for *_, at, size in rows.tolist()]
+            )
             self.folder.remove(file_name(number, "terms"))
         self._save(erasing=[])
         return numbers
 
-    def _zero(self, number: int, payloads: list[range]) -> None:
+    def erase_gaps(self, deleted: Container[int]) -> None:
+        """Overwrite what damage has left of records that lost their headers, and so may be anyone's.
+
+        No read reaches those bytes. Still, parity first rebuilds what it can. A record whose header is sound
+        again is spared unless its job is deleted, and so is a page that the disk cannot read just now.
+        """
+        for number in sorted(self._with_gaps.intersection(self._manifest.lengths)):
+            self._catch_up()
+            name, length, rows = (
+                file_name(number),
+                self._manifest.lengths[number],
+                self.table(number).tolist(),
+            )
+            found = set(self._scan(name, length, length)[0]).difference(rows)
+            spared = [row for row in found if row[0] not in deleted]
+            pages = (page for gap in segment.gaps(rows + spared, length) for page in pages_in(gap))
+            self._zero(number, [page for page in pages if self.folder.read(name, page.start, 1)])
+            if self._parity:
+                self._parity.cut(name, length)
+            if not spared:
+                self._with_gaps.discard(number)
+
+    def _zero(self, number: int, parts: list[range]) -> None:
+        for _, in_stripe in groupby(parts, lambda part: part.start // STRIPE_BYTES):
+            self._zero_together(number, list(in_stripe))
+
+    def _zero_together(self, number: int, payloads: list[range]) -> None:
         name, start, end = file_name(number), payloads[0].start, payloads[-1].stop
 
         def write() -> None:
