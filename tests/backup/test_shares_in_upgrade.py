@@ -50,6 +50,20 @@ def test_a_job_whose_labels_a_later_release_changed_waits_for_the_upgrade(tmp_pa
     run(scenario)
 
 
+def test_so_does_one_whose_label_was_removed_by_its_digest(tmp_path, monkeypatch):
+    async def scenario(world):
+        series, operator = Series(FolderStore(tmp_path), "one"), operator_of(world, monkeypatch)
+        series.add(OPEN, 1, packs.pack([piece(id, labels={"a": "b"}) for id in ("digest", "key")]))
+        for id in "digest", "key":
+            removal = Amendment().labelled({}, 2, {"a": "b"}, with_digests=id == "digest")
+            await amend(operator.ledger, (1, key_of(id)), removal.merged)
+        monkeypatch.setattr(copying, "REMOVAL_DIGESTS_FORMAT", world.map.known_format + 1)
+        summary = await recovery.restore(operator, series, True, print)
+        assert (summary.too_new, summary.interrupted) == (["digest"], ["key"])
+
+    run(scenario)
+
+
 @pytest.mark.parametrize("accept_loss_before", [0, 9])
 def test_an_open_job_that_may_lack_reports_waits_for_the_upgrade(monkeypatch, accept_loss_before):
     cluster = SimpleNamespace(known_format=recovery.MERGE_FORMAT - 1, accept_loss_before=accept_loss_before)

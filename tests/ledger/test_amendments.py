@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from itertools import product
 
 import pytest
 
@@ -96,3 +97,11 @@ def test_a_change_of_large_labels_stores_only_itself_and_the_job_is_found_by_all
     assert known.relabelled_with(label) == [7] * ("new" in label)  # the index of specs has the others
     known.take((1, 7), after.labelled({"new": "2"}, 2))
     assert known.labels_of((1, 7), LARGE) == {"new": "2"} and not known.relabelled_with(label)
+
+
+@pytest.mark.parametrize("with_digests", [False, True])
+def test_a_label_named_like_the_digest_of_another_is_its_own(with_digests):
+    [digest] = Amendment().labelled({}, 1, {"a": "1"}).removed_labels
+    choices = [{}, {"a": "1"}, {digest: "2"}, {"a": "1", digest: "2"}, {"a": "3", digest: "4"}]
+    for base, labels in product(choices, repeat=2):
+        assert Amendment().labelled(labels, 1, base, with_digests=with_digests).labels_over(base) == labels

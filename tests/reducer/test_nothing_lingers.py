@@ -15,6 +15,7 @@ from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
 from clippool.reducer.jobs import place_of
 from clippool.scheduler.jobs.job import TaskJob
+from clippool.server import amending
 from clippool.server.routing import Request
 from clippool.storage.late import LateReports
 from tests.reducer import staging
@@ -136,5 +137,24 @@ def test_a_jobs_reports_name_no_worker_of_the_job_before():
             closed = await world.call(lambda one, own=job: one.jobs.wait(own, 5), "n1/0")
         for name in list(world.processes):
             assert "w8" not in (await world.call(lambda one: one.jobs.stored(closed), name)).names.values()
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_the_ledger_gets_no_key_of_a_submitted_label_that_is_removed(is_upgraded, monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", labels={"own-key": "own-value", "kept": "1"})
+        monkeypatch.setattr(amending, "REMOVAL_DIGESTS_FORMAT", world.map.known_format + (not is_upgraded))
+
+        async def relabel(reducer):
+            body, caller = b'{"labels": {"own-key": null}}', Caller(frozenset(["admin", "submit"]))
+            [post] = (one for one in amending.routes(reducer) if one.handler.__name__ == "relabel")
+            answer = await post.handler(Request({"id": "job"}, {}, body, caller))
+            return json.loads(answer.body), await reducer.ports.store.scan(b"amended/", b"amended0")
+
+        answer, stored = await world.call(relabel, "n0/0")
+        assert answer == {"labels": {"kept": "1"}}
+        assert stored and ("own-key" in repr(stored)) != is_upgraded
 
     run(scenario)

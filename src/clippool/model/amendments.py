@@ -1,5 +1,6 @@
 """Changes to a job after its submit, and the bodies of their calls. None rewrites its spec or result."""
 
+import hashlib
 from collections.abc import Mapping, Sequence
 from typing import Annotated
 
@@ -13,6 +14,7 @@ from clippool.model.errors import Invalid
 AMENDMENTS_FORMAT = 8  # an earlier release would ignore them
 HELD_SHARES_FORMAT = 11  # an earlier release would drop `Amendment.held`
 LABEL_CHANGES_FORMAT = 12  # an earlier release would drop `Amendment.label_changes`
+REMOVAL_DIGESTS_FORMAT = 13  # an earlier release would show a label that was removed by its digest
 MAX_LABELS_BYTES = 4096  # of a job whose labels have changed, since every reducer keeps those in memory
 
 
@@ -24,6 +26,10 @@ def check_labels(labels: Mapping[str, str], before: Mapping[str, str]) -> None:
 
 def with_changes(labels: dict[str, str], changes: dict[str, str | None]) -> dict[str, str]:
     return {name: value for name, value in (labels | changes).items() if value is not None}
+
+
+def _digest_of(key: str) -> str:
+    return f"#{hashlib.blake2b(key.encode(), digest_size=8).hexdigest()}"
 
 
 def why_not_kept(job_id: str) -> str:
@@ -72,14 +78,23 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     held: list[str] = []  # teams whose shares a restore has left off, since any may have been withdrawn
     nonces: tuple[int, ...] = ()  # of the latest calls that changed it
     # In place of `labels`: those that differ from the spec's, with None for a removed one. The spec's own may
-    # be large, and a deletion could not erase them from the ledger's files.
+    # be large, and a deletion could not erase them from the ledger's files. So a removed one goes by the
+    # digest of its key, from `REMOVAL_DIGESTS_FORMAT`.
     label_changes: dict[str, str | None] | None = None
 
     def labels_over(self, in_spec: dict[str, str] | None) -> dict[str, str] | None:
         """The job's labels now."""
-        if self.label_changes is not None:
-            return with_changes(in_spec or {}, self.label_changes)
-        return in_spec if self.labels is None else self.labels
+        if self.label_changes is None:
+            return in_spec if self.labels is None else self.labels
+        kept = in_spec or {}
+        if digests := self.removed_labels.difference(kept):
+            kept = {key: value for key, value in kept.items() if _digest_of(key) not in digests}
+        return with_changes(kept, self.label_changes)
+
+    @property
+    def removed_labels(self) -> set[str]:
+        """Their keys, or the digests of those."""
+        return {key for key, value in (self.label_changes or {}).items() if value is None}
 
     def shared_with(self, teams: set[str], in_spec: Sequence[str], now_ms: int) -> "Amendment":
         """An owner's change, which also settles the shares that are `held`."""
@@ -101,13 +116,23 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.merged(saved).holding() if self.held else self.merged(saved)
 
     def labelled(
-        self, labels: dict[str, str], now_ms: int, base: dict[str, str] | None = None
+        self,
+        labels: dict[str, str],
+        now_ms: int,
+        base: dict[str, str] | None = None,
+        *,
+        with_digests: bool = True,
     ) -> "Amendment":
         """With `base`, which is the spec's labels, it keeps only the differences from those."""
         at_ms = max(now_ms, self.labels_ms + 1)
         if base is None:
             return self.merged(Amendment(labels=labels, labels_ms=at_ms))
-        changes = {name: labels.get(name) for name in base | labels if labels.get(name) != base.get(name)}
+        changes = dict[str, str | None]()
+        for key in (every := base | labels):
+            if with_digests and key not in labels and (digest := _digest_of(key)) not in every:
+                changes[digest] = None
+            elif labels.get(key) != base.get(key):
+                changes[key] = labels.get(key)
         return self.merged(Amendment(label_changes=changes, labels_ms=at_ms))
 
     def merged(self, other: "Amendment") -> "Amendment":

@@ -6,6 +6,7 @@ from clippool.model.amendments import (
     AMENDMENTS_FORMAT,
     LABEL_CHANGES_FORMAT,
     MAX_LABELS_BYTES,
+    REMOVAL_DIGESTS_FORMAT,
     Amendment,
     Deadline,
     Deletion,
@@ -62,8 +63,9 @@ def routes(reducer: Reducer) -> list[Route]:
             check_labels(labels, old)
             if (size := len(to_json(labels))) > max(MAX_LABELS_BYTES, len(to_json(old))):
                 raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
-            base = job.spec.labels if reducer.peers.known_format >= LABEL_CHANGES_FORMAT else None
-            return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6, base)
+            known_format, now_ms = reducer.peers.known_format, reducer.ports.clock.wall_ns() // 10**6
+            base = job.spec.labels if known_format >= LABEL_CHANGES_FORMAT else None
+            return before.labelled(labels, now_ms, base, with_digests=known_format >= REMOVAL_DIGESTS_FORMAT)
 
         after = await reducer.amender.amend(
             place_of(job), once(change, request, reducer.peers.known_format), request.presence

@@ -23,7 +23,13 @@ from numpy.typing import NDArray
 
 from clippool.ledger.amendments import amend_all, amendments_in, read_after, read_held
 from clippool.ledger.partitions import read_map
-from clippool.model.amendments import HELD_SHARES_FORMAT, LABEL_CHANGES_FORMAT, Amendment, JobPlace
+from clippool.model.amendments import (
+    HELD_SHARES_FORMAT,
+    LABEL_CHANGES_FORMAT,
+    REMOVAL_DIGESTS_FORMAT,
+    Amendment,
+    JobPlace,
+)
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
@@ -513,6 +519,8 @@ async def load(
         jobs = _unless(jobs, _is_shared, (await read_after(operator.ledger, 0))[1], summary)
     if known_format < LABEL_CHANGES_FORMAT:
         jobs = _unless(jobs, _has_label_changes, (await read_after(operator.ledger, 0))[1], summary)
+    elif known_format < REMOVAL_DIGESTS_FORMAT:
+        jobs = _unless(jobs, _has_removal_digests, (await read_after(operator.ledger, 0))[1], summary)
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
@@ -553,6 +561,11 @@ def _is_shared(closed: Closed, amended: Amendment) -> bool:
 def _has_label_changes(_closed: Closed, amended: Amendment) -> bool:
     """An earlier release would show its first labels, and drop the later ones at its next change."""
     return amended.label_changes is not None
+
+
+def _has_removal_digests(closed: Closed, amended: Amendment) -> bool:
+    """An earlier release would show the labels that were removed."""
+    return bool(amended.removed_labels.difference(closed.summary.labels or ()))
 
 
 def _unless(
