@@ -5,6 +5,7 @@ import sys
 import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -139,6 +140,24 @@ def test_the_remains_of_a_job_that_had_ended_are_not_kept_after_a_loss(series):
     Replicas().save_by(saver := OpenSaver(series, Replicas()), 1)
     asyncio.run(saver.keep_all(2, {1}.intersection))
     assert saver.kept_since(0) == {2}
+
+
+def test_jobs_are_kept_after_a_second_loss_that_old_disks_give_the_same_version(series, monkeypatch):
+    async def scenario(world):
+        async def reach_with_loss(*arguments, **options):
+            now = await reach(*arguments, **options)
+            return now._replace(map=replace(now.map, accept_loss_before=accept_loss_before))
+
+        monkeypatch.setattr("clippool.node.backup.shipper.reach", reach_with_loss)
+        monkeypatch.setattr(Shipper, "_save_ledger", mock.AsyncMock(return_value=True))
+        (operator := operator_of(world, monkeypatch)).ledger.set_nodes = lambda nodes: None
+        order = keeper.Order("", "n1", world.membership.nodes, BackupSettings("/store"), "one")
+        for job_id, accept_loss_before in [("first", 9), ("second", 0), ("third", 9)]:  # noqa: B007
+            await submit(world, job_id)
+            await (shipper := Shipper(operator, series, order)).save()
+        assert shipper._open.kept_since(0) == set(map(key_of, ["first", "second", "third"]))
+
+    run(scenario)
 
 
 def test_a_writer_whose_clock_is_ahead_expires_nothing(series):

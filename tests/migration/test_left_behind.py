@@ -11,6 +11,8 @@ from clippool.ledger import admin
 from clippool.ledger.amendments import read_after
 from clippool.ledger.memory import MemoryStore
 from clippool.ledger.partitions import MAP_KEY
+from clippool.ledger.store import Txn
+from clippool.model.amendments import Amendment
 from clippool.model.errors import Unavailable
 from clippool.model.spec import FORMAT
 from clippool.node.backup import backup_ledger, keeper
@@ -18,6 +20,7 @@ from clippool.node.config import BackupSettings
 from clippool.node.local import LocalCluster
 from tests.migration.releases import prefix_of
 from tests.node.harness import cli, command
+from tests.reducer import staging
 
 
 @pytest.mark.integration
@@ -37,6 +40,19 @@ def test_a_restore_by_an_earlier_release_erases_no_labels(tmp_path):
         done = subprocess.run([*prefix_of("0.13.0"), *restore], capture_output=True, text=True)
         assert asyncio.run(labels()) == [{"state": "retracted"}]
         assert done.returncode and "needs a later clippool" in done.stderr
+
+
+def test_a_ledger_that_has_lost_its_barrier_gets_it_again():
+    async def scenario(world):
+        await staging.submit(world, "job")
+        await world.call(lambda one: one.amender.amend((1, 1), Amendment(teams=["red"]).merged), "n0/0")
+        await asyncio.sleep(5)
+        [barred] = world.ledger.read([key := b"amended/latest"])
+        world.ledger.commit(Txn({}, {key: b"1"}))  # as after `recover`, beside reducers that kept running
+        await asyncio.sleep(5)
+        assert world.ledger.read([key])[0].value == barred.value != b"1"
+
+    staging.run(scenario)
 
 
 def test_this_release_restores_nothing_into_a_later_ones_ledger():

@@ -158,11 +158,16 @@ async def read_shared(store: Store, teams: Iterable[str]) -> dict[JobPlace, bool
 
 async def read_after(store: Store, number: int) -> tuple[int, dict[JobPlace, Amendment]]:
     """The number to ask with next, and the amendments since this one. They may be slightly stale."""
-    latest = max(map(_number_in, await store.scan(_LATEST, _LATEST + b"\0")), default=0)
-    if latest == number:
-        return number, {}
-    start = _numbered(number + 1) if latest > number else _IN_ORDER  # a recovered ledger may have gone back
-    return latest, {_place(one.key): _unpack(one) for one in await store.scan(start, _IN_ORDER + PAST_ALL)}
+    return (await follow(store, number))[:2]
+
+
+async def follow(store: Store, number: int) -> tuple[int, dict[JobPlace, Amendment], bool]:
+    """As `read_after`, and whether earlier releases are barred. A recovered ledger may have gone back."""
+    stored = next(iter(await store.scan(_LATEST, _LATEST + b"\0")), None)
+    latest, news = _number_in(stored), list[Stored]()
+    if latest != number:
+        news = await store.scan(_numbered(number + 1) if latest > number else _IN_ORDER, _IN_ORDER + PAST_ALL)
+    return latest, {_place(one.key): _unpack(one) for one in news}, _is_barred(stored)
 
 
 def _writes(

@@ -85,7 +85,7 @@ class Shipper:
         if now.map.accept_loss_before not in (0, self._accepted_loss):
             recent |= self._closed.new_results
             await self._open.keep_all(at_ms, lambda keys: self._closed.have_results(keys) - recent)
-            self._accepted_loss = now.map.accept_loss_before
+        self._accepted_loss = now.map.accept_loss_before  # old disks can take it back, and then repeat it
         if not (is_whole := await self._closed.save(now, may_wait=caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
         has_waiting = self._open.has_waiting or self._closed.has_waiting()
