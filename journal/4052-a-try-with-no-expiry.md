@@ -4,6 +4,8 @@ Left open by entry 3653, from an independent test of the guards, run by a model:
 
 **What is fixed: the try waits at a paused node.** The kernel tells when a request arrived. If the node has stood still for over a second since then, it answers 503 to a change that could undo a later one. So a pause cannot make a try act late if its caller's time-out was over a second.
 
+Pauses of over half a second add up ([4424](4424-brief-pauses-were-no-standstill.md)).
+
 A fixed lease from arrival was rejected, since a change that always takes longer, as on a slow ledger, could never succeed.
 
 **Cost.** Such a call gets 503 after a pause even if its caller still waits, and must be repeated.

@@ -1,5 +1,6 @@
 import asyncio
 import time
+from itertools import accumulate
 from types import SimpleNamespace
 
 import pytest
@@ -26,16 +27,42 @@ def test_making_a_large_answer_does_not_count_as_load():
     assert SystemClock.busy_s() - before < 0.1
 
 
-def busy_share(cores, threads_s=0, background_s=0):
-    """Of a second in which the event loop ran for a quarter."""
+def idle_meter(cores=1):
     clock, background = SimpleNamespace(now=lambda: 0, busy_s=lambda: 0), SimpleNamespace(spent_s=0)
     processor = SimpleNamespace(cores=cores, waited_s=lambda: 0, threads_s=lambda: 0, system_calls=lambda: 0)
     log = SimpleNamespace(backlog_bytes=0)
     ports = SimpleNamespace(clock=clock, processor=processor, log=log, background=background)
-    meter = Meter(State(lambda key: None), ports)
+    return Meter(State(lambda key: None), ports), ports
+
+
+def busy_share(cores, threads_s=0, background_s=0):
+    """Of a second in which the event loop ran for a quarter."""
+    meter, ports = idle_meter(cores)
+    clock, processor, background = ports.clock, ports.processor, ports.background
     clock.now, clock.busy_s, processor.threads_s = lambda: 1, lambda: 0.25, lambda: threads_s
     background.spent_s = background_s
     return meter.usage(0).busy_share
+
+
+@pytest.mark.parametrize(
+    ("gaps_s", "age_s", "expected"),
+    [
+        ([0.9, 0.01, 0.9], 2, True),
+        ([0.9] + [0.01] * 100 + [0.9, 0.01], 3, True),
+        ([0.9, 0.01, 0.9], 0.95, False),  # the call came near the end of the first
+        ([5, 0.01, 1.1], 1.2, True),
+        ([5] + [0.6] * 100, 61, True),
+        ([0.9], 9, False),
+        ([0.2] * 50, 10, False),  # a busy node still carries out changes
+    ],
+)
+def test_pauses_since_a_call_came_add_up_to_a_standstill(gaps_s, age_s, expected):
+    meter, ports = idle_meter()
+    *ticks, now = accumulate(gaps_s)
+    for at in ticks:
+        meter.tick(at)
+    ports.clock.now = lambda: now
+    assert meter.has_stood_still(age_s) == expected
 
 
 def test_a_reducer_does_not_count_on_the_cores_of_one_that_is_down():

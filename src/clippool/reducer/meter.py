@@ -1,5 +1,6 @@
 """How late and how busy a reducer is."""
 
+from collections import deque
 from operator import sub
 
 from clippool.protocol.admission.capacity import Usage
@@ -11,6 +12,7 @@ from clippool.reducer.ports import Ports
 # than syncing it, which is at about this size.
 HALF_BUSY_LOG_BYTES = 2**19
 STANDSTILL_S = 1.0
+PAUSE_S = STANDSTILL_S / 2  # a shorter gap between ticks may be only load, which must not stop every change
 
 
 class Meter:
@@ -20,20 +22,24 @@ class Meter:
         self.stall_s = 0.0  # how late the last tick was
         self.lag_s = 0.0  # how late ticks have lately been
         self._ticked_at = self._read_at = ports.clock.now()
-        self._standstill = self._ticked_at, self._ticked_at  # when the last one began and ended
+        self._pauses = deque[tuple[float, float]](
+            maxlen=2
+        )  # the last ones, from and to. Two are a standstill
         self._totals = self._read()
 
     def has_stood_still(self, in_last_s: float) -> bool:
-        """For `STANDSTILL_S` of that time, as in a pause. The tick that ends one may be yet to come."""
+        """For `STANDSTILL_S` of that time, in one pause or several. The tick that ends one may be yet to come."""
         since = (now := self._clock.now()) - in_last_s
-        spans = self._standstill, (self._ticked_at, now)
-        return any(end - max(start, since) > STANDSTILL_S for start, end in spans)
+        pauses = (
+            (start, end) for start, end in (*self._pauses, (self._ticked_at, now)) if end - start > PAUSE_S
+        )
+        return sum(max(end - max(start, since), 0) for start, end in pauses) > STANDSTILL_S
 
     def tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         self.stall_s = max(elapsed_s - TICK_S, 0)
-        if elapsed_s > STANDSTILL_S:
-            self._standstill = now - elapsed_s, now
+        if elapsed_s > PAUSE_S:
+            self._pauses.append((now - elapsed_s, now))
         lag_s = min(self.stall_s, SLOW_TICK_S + 2 * self.lag_s)  # one long pause is no queue
         self.lag_s += (lag_s - self.lag_s) * min(elapsed_s / SLOW_TICK_S, 0.3)
 
