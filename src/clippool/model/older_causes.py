@@ -1,4 +1,4 @@
-"""Release 0.9 cannot decode a doubt with a later cause, so it is told the nearest one that it knows."""
+"""Release 0.9 cannot decode a later cause of a doubt, or standing of a worker, so it is told the nearest."""
 
 from typing import Any, TypeVar
 
@@ -15,6 +15,10 @@ def json_with_older_causes(body: bytes) -> bytes:
     for cause, nearest in _NEAREST.items():
         body = body.replace(_DOUBT % cause.encode(), _DOUBT % nearest.encode())
     return body
+
+
+def json_with_older_standings(workers: bytes) -> bytes:
+    return workers.replace(b'"standing":"doubted"', b'"standing":"suspect"')
 
 
 def with_older_causes(figures: Figures) -> Figures:

@@ -12,7 +12,7 @@ import msgspec
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Overloaded, Unavailable
-from clippool.model.older_causes import json_with_older_causes
+from clippool.model.older_causes import json_with_older_causes, json_with_older_standings
 from clippool.model.report import Refusal
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
@@ -270,7 +270,8 @@ class Stream(Framed):
             address=self._address,
         )
         if is_of_0_9 and isinstance(response.body, bytes):
-            response = response._replace(body=json_with_older_causes(response.body))
+            older = json_with_older_standings if call.target == "/v1/workers" else json_with_older_causes
+            response = response._replace(body=older(response.body))
         self._answer(call.id, response)
 
     def _answer(self, request_id: int, response: Response) -> None:
