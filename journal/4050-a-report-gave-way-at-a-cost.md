@@ -17,6 +17,8 @@ Another such test found two faults in the second version. It left out only a pre
 - `rivals.pml` excused a report whose job token a redo had ended. That is not needed. Without it, the model fails only if a redo does not carry a winner that some replica lacks, and the code always carries one. The exception is gone.
 - `rollouts.pml` excuses an old whole report if both rollouts count in its place. That is needed, or `outdated_comes_last` could not hold. But the model never redid the sound worker. Once it did, a saved shard was lost: one replica dropped the report for a rollout that only it had, a quorum without it voided the other rollout, and the next quorum had neither. A replica now keeps such a report aside, and takes it back after a redo. `BUG_BEATEN_WHOLE_FORGOTTEN` plants the old behaviour.
 
+With `COSTLY`, `rollouts.pml` also has the report that stays until the close, and a second redo beside it.
+
 **A regression.** The first version changed the rule for every job. But a log names a close's reports only by their digest, so after an upgrade with a full stop, a job that had just closed could not be replayed, and intact disks were called lost. An independent test of this fix, run by a model, found that before it was released: `again-calls-old-log-replays-otherwise`. The new rule now begins with a job's first redo in format 13. For the same reason, a report that is kept aside is judged again whenever its shard changes, so that a rewritten log gives the same table.
 
 **Test.** `tests/reducer/test_ended_rows.py`.

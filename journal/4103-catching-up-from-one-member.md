@@ -14,6 +14,6 @@ Once it serves, it has applied the fence, and is restarted as usual. Nothing is 
 **Result.** In the script, jobs go on 4 s after the reboot.
 
 An independent test of this fix, run by a model, found that a catch-up never ended if A lost its disk meanwhile (`again-ledger-catch-up-never-ends`). It now ends after 8 s, or twice as long each time, and the start is decided again.
-That bared an older stall. The empty A listed two members, B's old log had three, and etcd refuses such a start. After a failed run, an empty member now tries the list with the fenced ones.
+That bared an older stall. The empty A listed two members, B's old log had three, and etcd refuses such a start. After a failed run, an empty member now tries the list with the fenced ones. In the model that is `empty_member_starts`.
 
 **Tests.** In `tests/node/test_fenced_members.py`: `test_nodes_reboot_beside_a_fenced_one_on_any_copy_of_one_disk`, and the next, in which C wakes while A stands still. Also `test_guard.py`, `test_direct_posts.py` and `test_stuck_ledger.py`.

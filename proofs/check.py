@@ -36,6 +36,7 @@ BAN = "REPORT BAN"
 GROW = f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SPARES=2"
 SHRINK = f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SLOTS=5"
 TWO_RIVALS = "RIVALS WORKERS=2 REDOS=1"
+COSTLY = "ROLLOUTS BAD_WHOLE COSTLY"
 FENCE = f"{ENTRY} ROUNDS=1 ABSENCES=1 NO_PREPARES BARE_QUORUM"
 
 SMALL = {
@@ -65,6 +66,7 @@ SMALL = {
     "ledger": "LEDGER ENTRIES=2",
     "rollouts, redo": "ROLLOUTS",
     "rollouts, bad whole report": "ROLLOUTS BAD_WHOLE",
+    "rollouts, a costly rerun": COSTLY,
     "longer deadline, close, empty disk": "DEADLINE",
     "delete, three faults": "DELETION",
     "delete, leases": "DELETION_LEASE",
@@ -85,6 +87,7 @@ SMALL = {
 LARGE = {
     "move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1",
     "whole job, restart": "REPORT RESTARTS=1",
+    "rollouts, a costly rerun, two redos": f"{COSTLY} SOUND_REDONE REDOS=2",
     "rollouts, two redos": "ROLLOUTS REDOS=2",
     "rollouts, both workers redone": "ROLLOUTS BAD_WHOLE SOUND_REDONE REDOS=2",
     "late claims": f"{ENTRY} ROUNDS=1 RESTARTS=2 LATE_CLAIMS",
@@ -204,6 +207,9 @@ BUGS = {
     "OLD_WHOLE_REPORT_TAKEN": ("ROLLOUTS BAD_WHOLE", "redone_worker_never_counts"),
     "OUTDATED_WHOLE_WINS": ("ROLLOUTS BAD_WHOLE", "outdated_comes_last"),
     "BEATEN_WHOLE_FORGOTTEN": ("ROLLOUTS BAD_WHOLE SOUND_REDONE REDOS=2", "saved_rollout_counts"),
+    "COSTLY_RERUN_WINS_AT_ONCE": (COSTLY, "needed_report_counts"),
+    "SPARE_REPORT_COUNTS": (COSTLY, "outdated_comes_last"),
+    "KEPT_REPORT_VOIDS_RERUN": (f"{COSTLY} REDOS=2", "redo_spares_others"),
     "WORKER_VOIDS_SHARD": ("ROLLOUTS", "redo_spares_others"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),
@@ -234,6 +240,7 @@ BUGS = {
     "LEARNER_NOT_AWAITED": ("LEDGER", "commits_last"),
     "PROMOTED_UNANNOUNCED": ("LEDGER", "commits_last"),
     "FENCED_STILL_AWAITED": ("LEDGER", "restart_needs_nobody"),
+    "EMPTY_LISTS_ONLY_THE_ROSTER": (SMALL["ledger"], "empty_member_starts"),
     "BOOT_ID_VOUCHES": ("LEDGER", "commits_last"),
     "WITNESS_LAGS": ("LEDGER", "commits_last"),
     "SEALED_TAKES_DEADLINE": ("DEADLINE", "lengthened_deadline_holds"),

@@ -42,7 +42,7 @@ bit has_copy;
 /* The entries that remove member 2, add it again as a learner, and make it a voter. */
 byte removed_at = NEVER, added_at = NEVER, promoted_at = NEVER;
 
-hidden byte commits_last, restart_needs_nobody, newest, voters, behind, verdict;
+hidden byte commits_last, restart_needs_nobody, empty_member_starts, newest, voters, behind, verdict;
 #define REQUIRE(name, holds) name = (holds); assert(name)
 
 /* ---- etcd ---- */
@@ -159,6 +159,13 @@ inline decide(n, heard) {
     fi
 }
 
+/* An etcd with no log starts only if it lists its peer's members. It tries the roster's, and then the fenced one too. */
+#ifdef BUG_EMPTY_LISTS_ONLY_THE_ROSTER
+#define IS_TRIED(members, peer) ((members) == VOTERS(newest))
+#else
+#define IS_TRIED(members, peer) ((members) == VOTERS(newest) || ((members) == 7 && disk[peer].log <= removed_at))
+#endif
+
 inline try_to_start(n, heard) {
     decide(n, heard);
     disk[n].roster = newest;
@@ -215,6 +222,10 @@ end:
     /* With either log past the fence, one that reboots starts without member 2. */
     :: d_step { n < 2 && IS_STOPPED(n) && added_at == NEVER && MOST(3, log) > removed_at && MOST(3, roster) >= removed_at ->
         decide(n, 3); REQUIRE(restart_needs_nobody, verdict != WAIT) }
+
+    /* Were the other of members 0 and 1 to lose its disk now, it could start beside this one. */
+    :: d_step { n < 2 && !IS_STOPPED(n) && added_at == NEVER && disk[n].roster >= disk[n].applied ->
+        newest = MOST(7, roster); REQUIRE(empty_member_starts, IS_TRIED(VOTERS(disk[n].applied), n)) }
     od
 }
 

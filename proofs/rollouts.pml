@@ -4,6 +4,9 @@
  * Its three cells are the bits of a mask: the whole report, the bad worker's rollout, and a sound worker's. Each has
  * one row, of generation 0. That a step has one decision is taken from partition.pml, and rivals.pml has the choice
  * within a cell.
+ *
+ * With COSTLY, the rollouts cover the shard less well than the whole report. An outdated one then stays beside them, and
+ * the close leaves it out unless the job needs it. That depends on the other shards, so here it is a free choice.
  */
 
 #define SLOTS 3
@@ -37,13 +40,21 @@ byte outdated_at;       /* the first step that redid the bad worker */
 byte named_at;          /* the first step that redid the whole shard */
 bool is_over;
 hidden byte saved_rollout_counts, void_never_counts, redone_worker_never_counts, redo_spares_others, outdated_comes_last;
+hidden byte needed_report_counts, was_kept;
 
 #define IS_OUTDATED(at) ((THEIRS & WHOLE) && outdated_at && outdated_at <= (at))
 
 /* A redone worker's whole report would hide the shard's rollouts, once they are all in. */
+#define HAS_RERUN(rows, at) (IS_OUTDATED(at) && ((rows) & SOUND) && ((rows) & BAD))
+#ifdef COSTLY
+#define IS_KEPT(rows, at) (HAS_RERUN(rows, at) && ((rows) & WHOLE))
+#else
+#define IS_KEPT(rows, at) false
+#endif
+
 inline drop_beaten(rows, at) {
-#ifndef BUG_OUTDATED_WHOLE_WINS
-    rows = (IS_OUTDATED(at) && (rows & SOUND) && (rows & BAD) -> rows & ~WHOLE : rows);
+#if defined(BUG_COSTLY_RERUN_WINS_AT_ONCE) || !defined(BUG_OUTDATED_WHOLE_WINS) && !defined(COSTLY)
+    rows = (HAS_RERUN(rows, at) -> rows & ~WHOLE : rows);
 #endif
     skip
 }
@@ -102,28 +113,41 @@ inline redo(cells) {
     steps++; promised = 0; offered = 0
 }
 
+/* A report that was only kept beside a rerun goes alone, with its worker's own rollout. */
+inline redo_kept() {
+    voided[steps + 1] = voided[steps] | THEIRS;
+    steps++; promised = 0; offered = 0
+}
+
 inline redo_worker() {
+    was_kept = IS_KEPT(offered, steps);
     outdated_at = (outdated_at -> outdated_at : steps + 1);
     condemned = condemned | (saved & BAD -> THEIRS : saved & THEIRS);
 #if defined(BUG_BEATEN_ROLLOUTS_SPARED)
     redo((COUNTED(offered) & THEIRS));
 #elif defined(BUG_WORKER_VOIDS_SHARD)
     redo((offered & THEIRS -> WHOLE : 0));
-#else
+#elif defined(BUG_KEPT_REPORT_VOIDS_RERUN)
     redo((offered & THEIRS));
+#else
+    if :: was_kept -> redo_kept() :: else -> redo((offered & THEIRS)) fi;
 #endif
-    redo_spares_others = (THEIRS & WHOLE) || !((voided[steps] ^ voided[steps - 1]) & (SOUND | saved & WHOLE));
+    redo_spares_others = (was_kept -> !(voided[steps] & SOUND) : THEIRS & WHOLE) || !((voided[steps] ^ voided[steps - 1]) & (SOUND | saved & WHOLE));
     assert(redo_spares_others)
 }
 
-inline close() {
+inline close(is_needed) {
     is_over = true;
+#ifndef BUG_SPARE_REPORT_COUNTS
+    offered = (IS_KEPT(offered, steps) && !is_needed -> offered & ~WHOLE : offered);
+#endif
+    needed_report_counts = !is_needed || !(saved & ~voided[steps] & ~offered & WHOLE);
     saved_rollout_counts = (offered & WHOLE) || !(saved & ~voided[steps] & ~offered & ~(IS_OUTDATED(steps) && offered == (BAD | SOUND) -> WHOLE : 0));
-    outdated_comes_last = !(IS_OUTDATED(steps) && (offered & WHOLE) && (saved & ~voided[steps] | WHOLE) == EVERY);
+    outdated_comes_last = is_needed || !(IS_OUTDATED(steps) && (offered & WHOLE) && (saved & ~voided[steps] | WHOLE) == EVERY);
     void_never_counts = !(offered & voided[steps]);
     redone_worker_never_counts = !(COUNTED(offered) & condemned);
     assert(saved_rollout_counts); assert(void_never_counts); assert(redone_worker_never_counts);
-    assert(outdated_comes_last)
+    assert(outdated_comes_last); assert(needed_report_counts)
 }
 
 #define ON_ROW(cell) d_step { !is_over && !(sealed & BIT(_pid)) -> confirm(_pid, cell) }
@@ -149,6 +173,9 @@ end:
 #ifdef SOUND_REDONE
     :: d_step { !is_over && steps < REDOS && IS_QUORUM(promised) && (offered & SOUND) -> redo(SOUND) }
 #endif
-    :: d_step { !is_over && IS_QUORUM(promised) -> close() }
+    :: d_step { !is_over && IS_QUORUM(promised) -> close(false) }
+#ifdef COSTLY
+    :: d_step { !is_over && IS_QUORUM(promised) -> close(true) }
+#endif
     od
 }
