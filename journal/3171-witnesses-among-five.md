@@ -39,3 +39,5 @@ and went down again, and A is on a copy of its disk from before that. A, B and C
 
 That is a choice. A fence would allow the reboot, and forbid A, D and E instead, as in a ledger of three. Removing both is [unsafe](2651-four-voters-and-four-replicas.md). Removing one leaves four voters,
 of which every quorum has B or C. That looks enough for one reboot beside two members that kept running, but was neither modelled nor built.
+
+So it is a known issue, and no true limit. Its expected failure is in `tests/known_issues/test_nodes.py`.

@@ -1,0 +1,41 @@
+"""Open stalls of the ledger, and of nodes on Kubernetes. No controller runs, so those tests apply its rules."""
+
+import pytest
+
+from clippool.model.cluster import seated
+from clippool.node.guard import MemberReport, Roster, Wait, decide
+from tests.deploy.test_chart import HELM, render
+from tests.known_issues.test_bounds import known
+from tests.node.test_seats import NODES, seen_in, until_it_waits
+
+needs_helm = pytest.mark.skipif(not HELM, reason="helm is neither on PATH nor in build/helm/bin")
+
+
+@known("two dead members of five keep their seats, and may have entries that only they and this one got")
+def test_a_member_reboots_once_two_of_five_have_long_been_down():
+    five = seated(NODES[:5], [node.name for node in NODES[:5]])
+    removed = until_it_waits(seen_in("vote vote vote dead dead", 5, five), {"n3", "n4"})
+    roster = Roster(9, [node for at, node in enumerate(five) if at not in removed])
+    heard = {
+        name: MemberReport(roster=roster, position=(2, 11), committed=11, claimed=name != "n0")
+        for name in ("n0", "n1", "n2")
+    }
+    assert not isinstance(decide("n0", heard), Wait)
+
+
+@pytest.mark.integration
+@needs_helm
+@known("a rolling update of parallel pods begins with the last one, whether or not the others are ready")
+def test_a_restart_by_kubectl_waits_for_a_pod_that_is_down():
+    nodes = render("nodes=3")[-1]["spec"]
+    strategy = nodes.get("updateStrategy", {}).get("type", "RollingUpdate")
+    assert (nodes["podManagementPolicy"], strategy) != ("Parallel", "RollingUpdate")
+
+
+@pytest.mark.integration
+@needs_helm
+@known("the liveness probe begins only after the startup probe, which waits until the node has caught up")
+def test_a_container_that_hangs_before_it_has_caught_up_is_restarted_within_an_hour():
+    [container] = render("nodes=3")[-1]["spec"]["template"]["spec"]["containers"]
+    probes = (container[kind] for kind in ("startupProbe", "livenessProbe") if kind in container)
+    assert max(one["periodSeconds"] * one["failureThreshold"] for one in probes) <= 3600
