@@ -1,4 +1,4 @@
-"""Open stalls of the ledger, and of nodes on Kubernetes. No controller runs, so those tests apply its rules."""
+"""Open stalls of the ledger and on Kubernetes. No controller runs, so the chart is held to its rules."""
 
 import pytest
 

@@ -28,7 +28,7 @@ class Meter:
         self._totals = self._read()
 
     def has_stood_still(self, in_last_s: float) -> bool:
-        """For `STANDSTILL_S` of that time, in one pause or several. The tick that ends one may be yet to come."""
+        """For `STANDSTILL_S` of that time, in all. The tick that ends a pause may be yet to come."""
         since = (now := self._clock.now()) - in_last_s
         pauses = (
             (start, end) for start, end in (*self._pauses, (self._ticked_at, now)) if end - start > PAUSE_S
