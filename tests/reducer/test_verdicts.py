@@ -336,13 +336,13 @@ def test_another_teams_from_job_counts_no_score_of_a_convict_but_those_of_its_na
 
     async def scenario(world):
         await submit(world, owner="a")
-        ran = ("bad", "a"), ("good", "a"), ("namesake", "c")
+        ran = ("bad", "a"), ("good", "a"), ("namesake", "c"), ("shared", "a,b")
         await report(world, [Provenance(name, teams=(team,)) for name, team in ran])
         await close(world)
-        convict(world, *["bad", "namesake"] * is_convicted_first)
+        convict(world, *["bad", "namesake", "shared"] * is_convicted_first)
         await submit(world, "next", owner="b", from_job="j")
-        convict(world, "bad", "namesake")
-        assert await close(world, "next") == ([1, 2], ["bad"])
+        convict(world, "bad", "namesake", "shared")
+        assert await close(world, "next") == ([1, 2, 3], ["bad"])
 
     run(scenario)
 

@@ -53,9 +53,14 @@ class _Barred:
         return [
             name
             for name, team in zip(workers_of(source), source.teams, strict=True)
-            if is_barred(self._subjects, self._owner, name, team)
-            or (team and any((name, one) in self._foreign for one in teams_in(team)))
+            if is_barred(self._subjects, self._owner, name, team) or self._is_foreign(name, team)
         ]
+
+    def _is_foreign(self, name: str, team: str) -> bool:
+        """A namesake that also serves the owner may run the job, so voiding its reports would never end."""
+        return not may_report(team, self._owner) and any(
+            (name, own) in self._foreign for own in teams_in(team)
+        )
 
 
 class Rulings:
