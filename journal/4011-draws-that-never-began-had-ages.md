@@ -10,6 +10,6 @@
 
 That alone did not pass the script: a host could outlive the cut, and move only after the wave. So its watch now names the attempts that seem never to have arrived, for a later host or a `from_job`. That includes an earlier host's attempts, since a job moves back when the cut heals.
 
-**Left.** If a host with quiet attempts is lost with an assignment, its worker's other news still ages that attempt, since a quiet one is named only when its worker is asked.
+**Left.** If a host with quiet attempts is lost with an assignment, its worker's other news still ages that attempt, since a quiet one is named only when its worker is asked. Entry 4340 mends that.
 
 **Test.** `tests/scheduler/test_ages.py`.

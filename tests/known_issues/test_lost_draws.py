@@ -4,9 +4,6 @@ import math
 
 import pytest
 
-from clippool.scheduler import quiet
-from clippool.scheduler.jobs.timing import Timer
-from clippool.wire.work import MAX_BEAT_S
 from tests.scheduler import test_ages
 from tests.scheduler.agents import AgentFleet, result_of
 from tests.scheduler.test_charges import resumed_on_a_new_fleet
@@ -50,10 +47,7 @@ def test_identical_workers_do_not_differ_after_a_resume():
     assert [doubt.cause for doubt in doubts] == ["redrawn"]
 
 
-@known("a quiet attempt is told of only when its worker is asked, so a new host takes silence for running")
-def test_a_lost_assignment_of_a_busy_host_that_is_lost_too_gets_no_age(monkeypatch):
-    monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
-    monkeypatch.setattr(Timer, "_beat_s", lambda *_: MAX_BEAT_S)  # as while other jobs wait
-    test_ages.test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(
-        "assignments, with the host"
-    )
+@known("until an attempt's first news is due, a host hears the same whether or not its assignment arrived")
+def test_an_assignment_that_is_lost_just_before_a_wave_gets_no_age(monkeypatch):
+    test_ages.be_busy(monkeypatch)
+    assert max(test_ages.ages_after_losing("assignments", wave_at=4.2)) < 0.8

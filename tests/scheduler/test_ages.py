@@ -6,8 +6,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from clippool.scheduler import letters
+from clippool.scheduler import letters, quiet
 from clippool.scheduler.host import FLUSH_S
+from clippool.scheduler.jobs.timing import Timer
+from clippool.wire.work import MAX_BEAT_S
 from tests.scheduler.agents import AgentFleet, losses_of, result_of
 from tests.scheduler.spread import SpreadFleet
 from tests.worker.virtual import LOST
@@ -96,18 +98,13 @@ def test_sudden_waves_in_a_row_are_waves_even_early_in_a_job():
     assert fleet.run() and losses_of(job) == {"preempted": 9}
 
 
-@pytest.mark.parametrize(
-    "lost",
-    [
-        "assignments",
-        "assignments, with the host",
-        "assignments, then the host",
-        "assignments, with two hosts",
-        "news",
-    ],
-)
-def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
-    """From 3 s on, some messages are lost. At 7 s a wave takes the workers."""
+def be_busy(monkeypatch):
+    monkeypatch.setattr(quiet, "MIN_ATTEMPTS", 0)
+    monkeypatch.setattr(Timer, "_beat_s", lambda *_: MAX_BEAT_S)  # as while other jobs wait
+
+
+def ages_after_losing(lost, wave_at=7):
+    """From 3 s on, some messages are lost. Later a wave takes the workers."""
 
     class Lossy(SpreadFleet):
         def _serve(self, number, clock, message, reply):
@@ -124,13 +121,54 @@ def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
     fleet.scheduler.pinned[job.id] = "5"
     if "host" in lost:
         fleet.at(
-            7.1 if "then" in lost else 3.15,
+            wave_at + 0.1 if "then" in lost else 3.15,
             lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers("5")),
         )
     if "two" in lost:
-        fleet.at(7.1, lambda: fleet.kill_reducers(fleet.scheduler.host_of(job.id)))
+        fleet.at(wave_at + 0.1, lambda: fleet.kill_reducers(fleet.scheduler.host_of(job.id)))
+    fleet.at(wave_at, lambda: [fleet.kill(worker) for worker in range(4)])
+    assert fleet.run() and job.closed_at
+    return ages_of(job)
+
+
+LOST_ASSIGNMENTS = [
+    "assignments",
+    "assignments, with the host",
+    "assignments, then the host",
+    "assignments, with two hosts",
+]
+
+
+@pytest.mark.parametrize("lost", [*LOST_ASSIGNMENTS, "news"])
+def test_draws_do_not_age_while_their_living_workers_say_nothing_of_them(lost):
+    assert len(ages_s := ages_after_losing(lost)) > 10 and max(ages_s) < 0.8
+
+
+@pytest.mark.parametrize("wave_at", [5, 7])
+@pytest.mark.parametrize("lost", LOST_ASSIGNMENTS)
+def test_the_lost_assignments_of_a_busy_host_get_no_ages(monkeypatch, lost, wave_at):
+    be_busy(monkeypatch)
+    assert len(ages_s := ages_after_losing(lost, wave_at)) > 10 and max(ages_s) < 0.8
+
+
+@pytest.mark.parametrize("with_matcher", [False, True])
+def test_the_quiet_draws_of_a_busy_host_go_on_ageing_under_the_next(monkeypatch, with_matcher):
+    """Each worker has one draw that outlasts the host, which goes at 3 s, and the wave at 7 s."""
+    be_busy(monkeypatch)
+    long = set()
+
+    def draw(worker, _given, _rollout):
+        is_long = worker < 4 and worker not in long
+        long.add(worker)
+        return 1.0, 60 if is_long else 0.3
+
+    fleet = SpreadFleet([4] * 4, draw)
+    fleet.CHECK_COST, job = 1000, fleet.submit(shards=500, rollouts_per_shard=1)
+    fleet.scheduler.pinned[job.id], lost = "5", ["5", *[fleet.scheduler.matcher_at] * with_matcher]
+    fleet.at(3, lambda: (fleet.scheduler.pinned.clear(), fleet.kill_reducers(*lost)))
     fleet.at(7, lambda: [fleet.kill(worker) for worker in range(4)])
-    assert fleet.run() and job.closed_at and len(ages_of(job)) > 10 and max(ages_of(job)) < 0.8
+    ages_s = sorted(ages_of(fleet.run() and job))
+    assert ages_s[-5] < 0.8 and 6 < ages_s[-4] <= ages_s[-1] < 7.1
 
 
 def test_a_worker_that_dies_alone_with_its_host_leaves_no_lean_to_quick_outcomes():

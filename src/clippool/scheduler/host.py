@@ -396,7 +396,7 @@ class Host:
                 self._held.hold(answer, news, order)
             else:
                 answer.letter.orders.append(order)
-        for job in filter(None, map(self.jobs.get, {news.job: None for news in told.news})):
+        for job in (jobs := list(filter(None, map(self.jobs.get, {news.job: None for news in told.news})))):
             job.watcher.hear(worker, min(self._heard_until(now), sent_at))
             if job.mail or job.shards.wanting or job.id not in self._owing or job.id in self._stops:
                 self._changed(job, now, worker.id)
@@ -409,7 +409,14 @@ class Host:
                 self._change(
                     job, partial(delivery.hear_denial, self._secret, job, worker, denied), now, worker.id
                 )
+        for job in jobs if told.clock_s else ():  # the answer to an express message is ignored
+            if job.watcher.ask_at and (order := self._question(job, worker, now)):
+                answer.letter.orders.append(order)
         self._held.send(answer)
+
+    @_contained
+    def _question(self, job: TaskJob, worker: Profile, now: float) -> Order | None:
+        return delivery.question_after_move(self._secret, job, worker, now)
 
     def _heard_until(self, now: float) -> float:
         """All the news that reached this host by this time has been read."""

@@ -5,13 +5,17 @@ show that, since news and questions get lost too. Only the process that it was d
 that it never had the attempt, and will never start it.
 """
 
+import math
+
 from clippool.scheduler import tickets
 from clippool.scheduler.jobs.state import JobState
+from clippool.scheduler.jobs.timing import ASK_AGAIN_S
+from clippool.scheduler.jobs.watching import run_of
 from clippool.scheduler.messages import Profile
 from clippool.wire.work import AttemptRef, Order
 
 
-def question(secret: str, job: JobState, worker: str) -> Order | None:
+def question(secret: str, job: JobState, worker: str, *, of_earlier_hosts: bool = False) -> Order | None:
     """Asks a silent worker about each attempt that it may never have got."""
     asks = [
         AttemptRef(
@@ -22,9 +26,21 @@ def question(secret: str, job: JobState, worker: str) -> Order | None:
         )
         for shard in job.shards.of_worker.get(worker, ())
         for each in shard.live
-        if each.worker.id == worker and not each.is_delivered
+        if each.worker.id == worker and not each.is_delivered and (each.listed or not of_earlier_hosts)
     ]
     return Order.retell(job.id, tuple(asks)) if asks else None
+
+
+def question_after_move(secret: str, job: JobState, worker: Profile, now: float) -> Order | None:
+    """For the answer to its news, which would age a quiet attempt and one that never arrived alike."""
+    ask_at, run = job.watcher.ask_at, run_of(worker)
+    if now < ask_at.get(run, math.inf) or not worker.info.can_be_quiet:
+        return None
+    if order := question(secret, job, worker.id, of_earlier_hosts=True):
+        ask_at[run] = now + ASK_AGAIN_S
+    else:
+        del ask_at[run]
+    return order
 
 
 def hear_denial(secret: str, job: JobState, worker: Profile, denied: AttemptRef, now: float) -> None:

@@ -86,10 +86,13 @@ class Timer:
         if now >= self._watch_at:
             self._watch_at = now + (error_s := allowed_error_s(job.lengths.mean_s))
             # A worker that has started again under its name is not missing, but its last run is silent.
-            since = now - (VOUCH_S + self._lease_s - LEASE_S if job.has_quiet else job.beat_s + LATE_NEWS_S)
-            oldest = list(takewhile(lambda one: one.listed or one.heard_at < since, job.shards.live))
-            unheard = [one for one in oldest if now > self._due_at(one)]
-            overdue = {run_of(one.worker) for one in unheard}
+            lag_s = (self._lease_s - LEASE_S) * job.has_quiet
+            told_by = now - lag_s - job.beat_s - LATE_NEWS_S
+            since = now - lag_s - VOUCH_S if job.has_quiet else told_by
+            old = takewhile(lambda one: one.listed or one.heard_at < told_by, job.shards.live)
+            oldest = [one for one in old if one.heard_at < since or one.listed or not one.is_delivered]
+            unheard = [one for one in oldest if one.listed or one.heard_at < since]
+            overdue = {run_of(one.worker) for one in unheard if now > self._due_at(one)}
             job.watcher.unarrived = frozenset(
                 (one.shard, one.number) for one in oldest if self._has_not_arrived(one)
             )

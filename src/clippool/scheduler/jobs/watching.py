@@ -62,6 +62,7 @@ class Watcher:
         self._silent: list[tuple[Run, float]] = []  # as of the last review, like `unarrived`
         self.has_quiet, self.unarrived = False, frozenset[tuple[int, int]]()  # as in a `Watch`
         self._earlier, self._accepted_at = NO_WATCH, 0.0
+        self.ask_at: dict[Run, float] = {}  # which of a busy earlier host's assignments it got
 
     def hear(self, worker: Profile, at: float) -> None:
         """It told of this job, and so of all its draws of the job that had ended."""
@@ -84,6 +85,7 @@ class Watcher:
     def take_up(self, watch: Watch, runs: set[Run], accepted_at: float, now: float) -> None:
         """These runs have attempts of the earlier host that saved the `watch`."""
         self.until, self._earlier, self._accepted_at = now, watch, accepted_at
+        self.ask_at = dict.fromkeys(runs if watch.has_quiet else (), now)
         for run in sorted(runs - self._heard_at.keys(), key=str):
             self._heard_at[run] = accepted_at + watch.of(run)
             self._silent.append((run, self._heard_at[run]))
