@@ -24,6 +24,7 @@ from clippool.ledger.store import Stored
 from clippool.model.cluster import Membership
 from clippool.model.errors import Unavailable
 from clippool.node import certificates, config, link, supervisor
+from clippool.node.admin.operations import Operator
 from clippool.node.etcd import ledger_process as module
 from clippool.node.etcd import scrub
 from clippool.node.etcd.etcd_program import Etcd
@@ -174,6 +175,17 @@ def test_a_starved_node_is_given_longer_to_answer_and_a_dead_one_is_not(spare, m
     monkeypatch.setattr(link, "REPORT_TIMEOUT_S", 0.02)
     spare._link.call = call
     assert asyncio.run(poll_until_heard()).keys() == {"n1", "n4"}
+
+
+def test_a_command_does_not_take_a_starved_node_for_absent_at_its_first_look(spare, monkeypatch):
+    async def call(*_):
+        await asyncio.sleep(0.1)
+        return MemberReport(roster=spare._folder.known.roster)
+
+    monkeypatch.setattr(link, "REPORT_TIMEOUT_S", 0.001)
+    operator = Operator(spare._config, mock.Mock(), print, PATIENCE_S)
+    operator.link.call = call
+    assert asyncio.run(operator.link.reports([spare._node])).keys() == {"n4"}
 
 
 def test_a_member_is_healthy_only_once_its_witness_would_let_it_restart(tmp_path):

@@ -26,7 +26,7 @@ from clippool.wire.tls import tls_context
 
 log = logging.getLogger(__name__)
 
-REPORT_TIMEOUT_S, MAX_REPORT_TIMEOUT_S = 1.5, 20
+REPORT_TIMEOUT_S, FIRST_REPORT_TIMEOUT_S, MAX_REPORT_TIMEOUT_S = 1.5, 5, 20
 TRANSFER_TIMEOUT_S = 120
 HANDSHAKE_TIMEOUT_S = 5
 MAX_MESSAGE_BYTES = 2**30
@@ -96,11 +96,19 @@ async def serve(
 class Link:
     """One that `keeps` its connections saves each later call a handshake, which costs far more than a call.
 
-    It is for a process that calls for as long as it runs.
+    It is for a process that calls for as long as it runs. One that `is_patient` waits longer for each node's
+    first report. It is for a command, which may act on that one.
     """
 
-    def __init__(self, tls: Tls, timeout_s: float = TRANSFER_TIMEOUT_S, *, keeps: bool = False) -> None:
-        self._timeout_s, self._keeps = timeout_s, keeps
+    def __init__(
+        self,
+        tls: Tls,
+        timeout_s: float = TRANSFER_TIMEOUT_S,
+        *,
+        keeps: bool = False,
+        is_patient: bool = False,
+    ) -> None:
+        self._timeout_s, self._keeps, self._is_patient = timeout_s, keeps, is_patient
         self._context = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT)
         self._kept = defaultdict[tuple[str, int], list[Streams]](list)
         self._took_s: dict[str, float] = {}  # each node's last report
@@ -155,6 +163,8 @@ class Link:
 
         async def ask(node: Node) -> None:
             timeout_s = max(REPORT_TIMEOUT_S, 3 * self._took_s.pop(node.name, 0))
+            if self._is_patient and node.name not in self._late:
+                timeout_s = FIRST_REPORT_TIMEOUT_S
             call = asyncio.create_task(timed(node))
             call.add_done_callback(lambda call: call.cancelled() or call.exception())
             try:

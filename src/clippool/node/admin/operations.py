@@ -63,7 +63,7 @@ class Operator:
         acts_as: str | None = None,
     ) -> None:
         self._acts_as, self._tls = acts_as, config.tls(acts_as)
-        self.config, self.ledger, self.link = config, ledger, Link(self._tls)
+        self.config, self.ledger, self.link = config, ledger, Link(self._tls, is_patient=True)
         self._say, self._seats = say, Seats(ledger)
         self._give_up_at = time.monotonic() + timeout_s
 
@@ -81,7 +81,7 @@ class Operator:
         self.ledger.set_nodes(nodes)
         if (tls := self.config.tls(self._acts_as, nodes)) != self._tls:
             self.link.close()
-            self._tls, self.link = tls, Link(tls)
+            self._tls, self.link = tls, Link(tls, is_patient=True)
             self.ledger.set_tls(tls)
         return nodes
 
@@ -476,7 +476,7 @@ async def operate(
         ledger.give_up_after_s = LEDGER_TIMEOUT_S
         operator = Operator(config, ledger, say, timeout_s, acts_as)
         if calls_often:
-            operator.link = Link(config.tls(acts_as), keeps=True)
+            operator.link = Link(config.tls(acts_as), keeps=True, is_patient=True)
         with contextlib.closing(operator.link):
             yield operator
 
