@@ -8,6 +8,19 @@ MIN_LIMIT_S = 60.0
 TIMES_P99, TIMES_P99_WITH_NO_RANGE = 30, 100  # with no range, an unknown draw has no bound
 UNPROVEN_TIMES_P99 = 10
 FEW_DRAWS, FEW_SHARE = 2, 0.1
+MIN_STREAK = 4
+
+
+class Streak:
+    """A group's draws that got the declared score at the learnt limit, with no finished draw among them."""
+
+    def __init__(self, now: float) -> None:
+        self._first_at, self._draws = now, 0
+
+    def shows_slowing(self, began_at: float) -> bool:
+        """Adds a draw. If even those that began since the first time out, the limit is too short for all."""
+        self._draws += 1
+        return began_at >= self._first_at and self._draws >= MIN_STREAK
 
 
 def declared_limit_s(spec: Spec, group: object) -> float | None:

@@ -301,7 +301,8 @@ def fail(
         attempt.add(Draw(rollout, attempt.age_s, scores))
         job.shards.account(shard, attempt)
         shard.take(attempt, len(attempt.draws) - 1)
-        job.note_speed(shard.index, worker, [attempt.age_s], 1, now)
+        is_hung = cause == "timeout" and job.learns_limit(shard.index)
+        job.note_speed(shard.index, worker, [attempt.age_s], 1, now, is_hung=is_hung)
         if is_replay and attempt.worker.info.form != "rollout":  # it may never get past this rollout
             job.retries.strike(shard, attempt, now)
         job.note_failure(attempt, error)
@@ -328,10 +329,9 @@ def time_out(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> N
 def _stop_hung(job: JobState, shard: OpenShard, attempt: Attempt, now: float) -> None:
     if attempt.hung and attempt.hung.rollout == attempt.steps:
         job.shards.stop(attempt, None, now)
-        is_learnt = not hangs.declared_limit_s(job.spec, job.group_names[shard.group])
-        may_be_set_up = is_learnt and not job.members[attempt.worker.id].draws  # as when it pulls an image
+        is_new = not job.members[attempt.worker.id].draws  # it may be setting up, as by pulling an image
         error = f"hung: no score for {attempt.age_s:.0f} s"
-        fail(job, shard, attempt, "timeout", error, now, is_between=may_be_set_up)
+        fail(job, shard, attempt, "timeout", error, now, is_between=is_new and job.learns_limit(shard.index))
     elif job.policy.kind == "none" and attempt.worker.info.form != "rollout":
         job.shards.stop(
             attempt, "preempted", now

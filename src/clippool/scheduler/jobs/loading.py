@@ -12,17 +12,19 @@ from clippool.model.provenance import (
     PROVENANCE_FORMAT,
     RETRIED,
     LostDraw,
+    Provenance,
     unpack_ran_by,
     unpack_scores,
     unpack_seconds,
 )
 from clippool.model.rollouts import ReportedRollout
 from clippool.scheduler.identities import id_of, subject_of
-from clippool.scheduler.jobs import accounting, checkpoints
+from clippool.scheduler.jobs import accounting, checkpoints, hangs
 from clippool.scheduler.jobs.attempts import Attempt, Ending
 from clippool.scheduler.jobs.closing import PASS_FAIL
 from clippool.scheduler.jobs.draws import OpenShard
 from clippool.scheduler.jobs.earlier_jobs import EarlierJobs
+from clippool.scheduler.jobs.hearing import declared_scores
 from clippool.scheduler.jobs.job import TaskJob
 from clippool.scheduler.jobs.saved import Saved
 from clippool.scheduler.jobs.slices import Work, each_in_slices
@@ -31,6 +33,8 @@ from clippool.scheduler.jobs.watching import NO_WATCH, Watch, run_of
 
 MAX_RECALLED_DRAWS = 4096
 LOAD_WEIGHT = 10  # of a shard in a slice, beside its rollouts
+
+_Length = tuple[int, str, float]  # a draw's shard, worker and seconds
 
 
 def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
@@ -48,9 +52,11 @@ def load(job: TaskJob, saved: Saved, clock: Callable[[], float]) -> Work:
         shards.note_earlier_redos(saved.generation, saved.redone_shards)
         job.screening.lacks_draws = bool(len(saved.shards) or saved.rollouts)
         _learn_range(job, saved)
+    maybe_hung: list[_Length] = []
     yield from each_in_slices(
-        range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, clock())
+        range(len(saved.shards)), lambda at: _learn_from(job, saved, at, is_first, maybe_hung, clock())
     )
+    _learn_unless_hung(job, maybe_hung, clock())
     yield from each_in_slices(
         list(saved.runners), lambda source: job.contributors.update(subjects_of(source))
     )
@@ -179,7 +185,9 @@ def _learn_range(job: TaskJob, saved: Saved) -> None:
     )
 
 
-def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float) -> None:
+def _learn_from(
+    job: TaskJob, saved: Saved, at: int, is_first: bool, maybe_hung: list[_Length], now: float
+) -> None:
     """Recover from a saved report what an earlier scheduler knew: losses, shares, speeds and lengths."""
     shard, source, rollouts = saved.shards[at], saved.sources[at], job.shards.rollouts
     if not isinstance(source, str) and source.lost and shard not in job.reported_losses:
@@ -200,9 +208,33 @@ def _learn_from(job: TaskJob, saved: Saved, at: int, is_first: bool, now: float)
         return
     if saved.rows is not None:
         member.note_estimate(float(saved.rows["values"][at, 0, 0]))
-    if seconds := [each for each in unpack_seconds(source.seconds) if each is not None]:
+    lengths = {at: each for at, each in enumerate(unpack_seconds(source.seconds)) if each is not None}
+    if lengths:
         member.first_dealt_at = member.first_dealt_at or now
-        job.note_speed(shard, worker, seconds, 1 if source.scores else rollouts, now)
+    for rollout in _scored_as_hung(job, shard, source):
+        if lengths.get(rollout, 0) >= hangs.MIN_LIMIT_S:
+            maybe_hung.append((shard, worker, lengths.pop(rollout)))
+    if lengths:
+        job.note_speed(shard, worker, [*lengths.values()], 1 if source.scores else rollouts, now)
+
+
+def _scored_as_hung(job: TaskJob, shard: int, source: Provenance) -> list[int]:
+    """The report's rollouts that have the scores which a learnt limit would give."""
+    if not ((declared := declared_scores(job.spec, "timeout")) and job.learns_limit(shard)):
+        return []
+    row = [score for _, score in sorted(zip(job.metrics or [""], declared, strict=True))]
+    scores = [*unpack_scores(source.scores)]
+    return [at // len(row) for at in range(0, len(scores), len(row)) if scores[at : at + len(row)] == row]
+
+
+def _learn_unless_hung(job: TaskJob, lengths: list[_Length], now: float) -> None:
+    """No report says which draws hung. Those did that came near the limit which the others give."""
+    if lengths:
+        job.lengths.update(now)
+    for shard, worker, seconds in lengths:
+        usual = job.lengths.usual.get(job.shards.group_of[shard])
+        if not usual or 2 * seconds < hangs.learnt_limit_s(job.spec, usual, 1, 0):
+            job.note_speed(shard, worker, [seconds], 1, now)
 
 
 def _amend(job: TaskJob) -> None:

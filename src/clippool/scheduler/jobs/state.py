@@ -23,6 +23,7 @@ from clippool.model.report import why_invalid
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler.identities import subject_of
+from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.adviser import Adviser
 from clippool.scheduler.jobs.attempts import Attempt
 from clippool.scheduler.jobs.blocks import Blocks
@@ -93,6 +94,7 @@ class JobState:
         self.lazy_s = 0.0  # as its attempts were last ordered
         self.has_quiet = False  # attempts, of which it may hear only every `VOUCH_S`
         self.longest_attempt_s = 0.0
+        self._hangs: dict[int, hangs.Streak] = {}  # by group, since a draw last finished
         self.starts_in_batches = False  # as the task's function has been seen to
         self.shares_shards = True  # or else each report must be all of one worker's
         self.has_heard_draws = False  # so the task's function tells of them singly
@@ -155,9 +157,21 @@ class JobState:
         is_whole = attempt.is_batch and not attempt.draws
         return self.shards.rollouts if is_whole else 1
 
-    def note_speed(self, shard: int, worker: str, seconds: list[float], width: int, now: float) -> None:
-        """Learn from finished draws of `width` rollouts each, unless they are instant and all score alike."""
-        member = self.members[worker]
+    def learns_limit(self, shard: int) -> bool:
+        return not hangs.declared_limit_s(self.spec, self.group_names[self.shards.group_of[shard]])
+
+    def note_speed(
+        self, shard: int, worker: str, seconds: list[float], width: int, now: float, *, is_hung: bool = False
+    ) -> None:
+        """Learn from draws of `width` rollouts each that have scores, unless they are instant and all alike.
+
+        One that `is_hung` was stopped at the learnt limit, and would raise it if it passed for finished.
+        """
+        member, group = self.members[worker], self.shards.group_of[shard]
+        if is_hung:
+            is_hung = not self._hangs.setdefault(group, hangs.Streak(now)).shows_slowing(now - seconds[0])
+        else:
+            self._hangs.pop(group, None)
         if not member.draws and member.first_dealt_at is not None:
             member.first_score_s = max(now - member.first_dealt_at, seconds[0])
         member.note_draws(width * len(seconds), sum(seconds), self.shards.rollouts)
@@ -165,7 +179,7 @@ class JobState:
         if member.has_varied or not self.shares.is_instant(member):
             elapsed_s = max(now - (member.first_dealt_at or now), sum(seconds))
             for each in seconds:
-                self.lengths.add(each / width, self.shards.group_of[shard], shard, worker, elapsed_s)
+                self.lengths.add(each / width, group, shard, worker, elapsed_s, is_finished=not is_hung)
 
     def note_failure(self, attempt: Attempt, error: str) -> None:
         failure = Failure(attempt.shard, error, attempt.worker.info.name, attempt.number)
