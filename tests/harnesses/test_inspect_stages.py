@@ -1,6 +1,7 @@
 """Inspect's work before a sample's solver, or after its last score, is no part of that rollout."""
 
 import asyncio
+import importlib
 import signal
 import time
 from contextvars import copy_context
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from inspect_ai import Epochs
+from inspect_ai._util.error import PrerequisiteError
 from inspect_ai.log._recorders.eval import EvalRecorder
 from inspect_ai.scorer import metric
 from inspect_ai.util import sandboxenv
@@ -18,6 +20,7 @@ from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
 import clippool.inspect
 from clippool.inspect.feeding import Feeder
 from clippool.model.preparing import is_of_set_up
+from clippool.model.stages import Stages
 from tests.harnesses.agent import MODEL, noted, options
 from tests.harnesses.test_inspect_options import task_with
 from tests.harnesses.test_inspect_workers import first_rollout
@@ -49,6 +52,8 @@ class Pulled(LocalSandboxEnvironment):
 def function_of(way):
     if way == "log hangs":
         make = partial(task_with, samples=1, epochs=2, metrics=[hangs_once()])
+    elif way == "epoch raises":
+        make = scripted("max", "C", CRASH)
     else:
         make = partial(task_with, samples=1, sandbox="pulled")
     form = clippool.inspect.ShardFunction if way == "shard pulls" else clippool.inspect.RolloutFunction
@@ -58,7 +63,7 @@ def function_of(way):
 def result_of(way, client, name, start, tmp_path, **spec):
     (tmp_path / f"m{name}.py").write_text(f"import {__name__} as own\nrun = own.function_of({way!r})")
     start("clippool", "worker", "--task", task := f"m{name}:run")
-    spec |= function_of(way).spec(MODEL) | {"rollout_timeout_s": LIMIT_S, "score_on_timeout": 0}
+    spec = function_of(way).spec(MODEL) | {"rollout_timeout_s": LIMIT_S, "score_on_timeout": 0} | spec
     return client.submit(name, task=task, **spec).result(180)
 
 
@@ -129,6 +134,142 @@ def test_an_agents_error_in_any_epoch_of_a_reduced_rollout_earns_the_declared_sc
     with pytest.raises(RuntimeError) as raised:
         asyncio.run(run(first_rollout(run)))
     assert not is_of_set_up(raised.value)
+
+
+def scripted(reducer, *outcomes):
+    """Each outcome is an epoch's value, or the error that its agent raises."""
+
+    async def act(state):
+        if isinstance(outcome := outcomes[state.epoch - 1], Exception):
+            raise outcome
+
+    async def grade(state):
+        return outcomes[state.epoch - 1]
+
+    return partial(task_with, act, grade, samples=1, epochs=Epochs(len(outcomes), reducer))
+
+
+def outcome_of(form, make, on_error, stages=None, **keywords):
+    """A rollout's scores, or else whether its error earns the declared ones."""
+    run, stages = getattr(clippool.inspect, form)(make, **options(), **keywords), stages or Stages()
+    stages.on_error = on_error
+    try:
+        if form == "RolloutFunction":
+            return asyncio.run(run(first_rollout(run), stages))
+        [scores] = run(clippool.Shard("job", 0, 0, run.spec(MODEL)["params"], (0,)), stages)
+    except RuntimeError as error:
+        return "the worker's" if is_of_set_up(error) else "declared"
+    if isinstance(scores, dict):
+        return {name: score for name, score in scores.items() if score is not None}
+    return {"grader": scores}
+
+
+CRASH, NO_KEY = ValueError("the agent crashed"), PrerequisiteError("no key")
+
+
+@pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
+@pytest.mark.parametrize(
+    ("reducer", "outcomes", "expected"),
+    [
+        ("max", ["C", CRASH], {"grader": 1}),
+        ("max", [CRASH, "C"], {"grader": 1}),
+        ("pass_at_2", [1, CRASH, 0, CRASH], {"grader": 0.5}),
+        ("mode", ["C", "I", CRASH], "declared"),
+        ("max", ["I", CRASH], "declared"),
+        ("max", [CRASH, CRASH], "declared"),
+        ("max", [CRASH, "C", NO_KEY], "the worker's"),
+        ("max", [NO_KEY, "C"], "the worker's"),
+    ],
+)
+def test_under_a_reducer_only_the_epoch_that_raised_gets_the_declared_score(
+    form, reducer, outcomes, expected
+):
+    assert outcome_of(form, scripted(reducer, *outcomes), {"grader": 0}) == expected
+
+
+@pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
+@pytest.mark.parametrize(
+    ("on_error", "expected"),
+    [({"pass": 0}, {"pass": 1}), ({"pass": 0, "cost": 5}, {"pass": 1, "cost": 5}), (None, "declared")],
+)
+def test_a_metric_with_no_declared_score_is_not_reduced_from_fewer_epochs(form, on_error, expected):
+    make = scripted("max", {"pass": "C", "cost": 2}, CRASH)
+    assert outcome_of(form, make, on_error, metrics=["pass", "cost"]) == expected
+
+
+@pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
+@pytest.mark.parametrize(
+    ("grade", "expected"),
+    [
+        (lambda: importlib.import_module("no_such_package"), "the worker's"),
+        (lambda: exec("import no_such_package"), "declared"),
+        (lambda: int("ModuleNotFoundError: a tool printed this"), "declared"),
+    ],
+)
+def test_a_package_that_the_task_itself_lacks_is_the_workers_error(form, grade, expected):
+    async def score(state):
+        return grade()
+
+    assert outcome_of(form, partial(task_with, grade=score, samples=1), {"grader": 0}) == expected
+
+
+class Noted(Stages):
+    def __init__(self):
+        self.is_timed, self.scores, self.seen = True, None, []
+
+    def note_set_up(self):
+        self.is_timed = False
+
+    def note_start(self):
+        self.is_timed = True
+
+    def note_scores(self, scores):
+        self.scores = scores
+
+    def see(self, what):
+        self.seen.append((what, self.is_timed, self.scores))
+
+
+@sandboxenv(name="watched")
+class Watched(LocalSandboxEnvironment):
+    stages = Noted()
+
+    @classmethod
+    async def sample_init(cls, task_name, config, metadata):
+        cls.stages.see("made")
+        return await super().sample_init(task_name, config, metadata)
+
+    @classmethod
+    async def sample_cleanup(cls, task_name, config, environments, interrupted):
+        cls.stages.see("removed")
+        await super().sample_cleanup(task_name, config, environments, interrupted)
+
+
+@pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
+@pytest.mark.parametrize("raises", [False, True])
+def test_no_epochs_sandbox_is_timed_as_it_is_made_or_removed(form, raises, monkeypatch):
+    async def act(state):
+        stages.see("solved")
+        assert not raises
+
+    async def cleanup(state):
+        stages.see("cleaned")
+
+    monkeypatch.setattr(Watched, "stages", stages := Noted())
+    make = partial(task_with, act, samples=1, sandbox="watched", cleanup=cleanup, epochs=Epochs(2, "max"))
+    outcome = outcome_of(form, make, {"grader": 0}, stages, max_samples=1)
+    assert outcome == ("declared" if raises else {"grader": 1}) and stages.is_timed
+    each_epoch = [("made", False), ("solved", True), ("cleaned", False), ("removed", False)]
+    assert [(what, is_timed) for what, is_timed, _ in stages.seen] == 2 * each_epoch
+    standing = {"grader": 1} if form == "RolloutFunction" and not raises else None
+    assert [scores for *_, scores in stages.seen] == [None] * 6 + [standing] * 2
+
+
+def test_a_worker_knows_its_jobs_score_for_an_epochs_error(client, name, start, tmp_path):
+    result = result_of(
+        "epoch raises", client, name, start, tmp_path, score_on_error=0, rollout_timeout_s=None
+    )
+    assert (result.plain_mean, result.redrawn) == (1, {})
 
 
 def test_ctrl_c_ends_a_run_in_progress_as_it_ends_any_program(name, start, tmp_path):

@@ -1,12 +1,16 @@
 """What is kept of one run of one sample, and the one score to which a reducer takes several."""
 
+import math
 import re
+from collections.abc import Callable, Mapping
 from contextlib import nullcontext
-from typing import NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
+from inspect_ai import Task
 from inspect_ai._eval.task.results import reduce_scores
-from inspect_ai.log import EvalSample
+from inspect_ai.log import EvalError, EvalSample
 from inspect_ai.scorer import SampleScore, Score, ScoreReducer
+from inspect_ai.solver import TaskState
 
 from clippool.formats.readers.inspect_scores import Scores, has_fault, scores_of
 from clippool.model.preparing import setting_up
@@ -15,6 +19,8 @@ Run = tuple[str, int]  # a sample's id, and an epoch
 
 # A key or a package is lacking, or a provider refuses the key. Graders and helpers load only when first used.
 _OF_THE_WORKER = re.compile("PrerequisiteError: |AuthenticationError: Error code: 401")
+_IMPORT_ERRORS = "ModuleNotFoundError(", "ImportError(", "PackageNotFoundError("
+_IN_EXECUTED_TEXT = re.compile('File "<(?!frozen)')  # which the model may have written
 
 
 class Epoch(NamedTuple):
@@ -27,11 +33,8 @@ class Epoch(NamedTuple):
     @classmethod
     def of(cls, sample: EvalSample) -> "Epoch":
         error = sample.error.message if sample.error else None
-        retries, lacks = (
-            len(sample.error_retries or ()),
-            sample.error and _OF_THE_WORKER.search(sample.error.traceback),
-        )
-        is_workers_fault = sample.total_time is None or bool(lacks)
+        retries = len(sample.error_retries or ())
+        is_workers_fault = sample.total_time is None or bool(sample.error and _is_of_worker(sample.error))
         return cls(sample.scores or {}, error, retries, sample.total_time or 0, is_workers_fault)
 
     @property
@@ -42,10 +45,33 @@ class Epoch(NamedTuple):
     def is_cancelled(self) -> bool:
         return (self.error or "").startswith(("CancelledError(", "Cancelled("))
 
+    @property
+    def may_earn_declared_score(self) -> bool:
+        """An error does only if it is that of a sample which had begun, on a fit worker."""
+        return not (self.is_workers_fault or self.is_cancelled)
+
     def has_fault(self, scorer: str | None = None) -> bool:
         """Whether it crashed, had a grader fail, or got no score at all."""
         reasons = {name: {"reason": score.reason} for name, score in self.scores.items()}
         return has_fault({"scores": reasons, "error": self.error}, scorer) or not self.numbers
+
+
+def _is_of_worker(error: EvalError) -> bool:
+    lacks_package = error.message.startswith(_IMPORT_ERRORS) and not _IN_EXECUTED_TEXT.search(error.traceback)
+    return lacks_package or bool(_OF_THE_WORKER.search(error.traceback))
+
+
+def before_cleanup(task: Task, note: Callable[[TaskState], None]) -> None:
+    """Have it tell of each sample that has been scored or has failed, while its sandbox is still there."""
+
+    async def cleanup(state: TaskState) -> None:
+        try:
+            note(state)
+        finally:
+            if own:
+                await own(state)
+
+    own, task.cleanup = task.cleanup, cleanup
 
 
 def first_error(epochs: list[Epoch]) -> str | None:
@@ -53,14 +79,30 @@ def first_error(epochs: list[Epoch]) -> str | None:
 
 
 def raise_for(epochs: list[Epoch], why: str) -> NoReturn:
-    """An error earns a declared score only if it is that of a sample which had begun, on a fit worker."""
-    is_own = epochs and not (epochs[-1].is_workers_fault or epochs[-1].is_cancelled)
+    is_own = epochs and all(one.may_earn_declared_score for one in epochs)
     with nullcontext() if is_own else setting_up():
         raise RuntimeError(why)
 
 
 def _numbers(scores: dict[str, Score]) -> Scores:
     return scores_of({scorer: {"value": score.value} for scorer, score in scores.items()})
+
+
+def with_scores(declared: Mapping[str, float], others: list[Epoch]) -> Epoch:
+    """An epoch that has only these scores, written as the others write theirs: `mode` tells "I" from 0."""
+
+    def value(scorer: str, key: str | None = None) -> Any:
+        if (name := scorer if key is None else f"{scorer}/{key}") not in declared:
+            return math.nan
+        alike = (one.scores[scorer] for one in others if one.numbers.get(name) == declared[name])
+        return next((one.value if key is None else one.as_dict()[key] for one in alike), declared[name])
+
+    shapes = {name: own.value for one in others for name, own in one.scores.items() if _numbers({name: own})}
+    values = {
+        scorer: {key: value(scorer, key) for key in shape} if isinstance(shape, Mapping) else value(scorer)
+        for scorer, shape in shapes.items()
+    }
+    return Epoch({scorer: Score(value=one) for scorer, one in values.items()}, None, 0, 0)
 
 
 def reduced(epochs: list[Epoch], reducer: ScoreReducer) -> Scores:

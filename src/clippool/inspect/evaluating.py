@@ -7,7 +7,7 @@ from typing import Any
 import anyio.lowlevel
 import inspect_ai
 from inspect_ai.dataset import Sample
-from inspect_ai.hooks import Hooks, SampleEnd, SampleInit, hooks
+from inspect_ai.hooks import Hooks, SampleAttemptStart, SampleEnd, SampleInit, hooks
 from inspect_ai.log import EvalLog, EvalSample, EvalSpec
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import SampleScore
@@ -16,8 +16,9 @@ from inspect_ai.solver._task_state import sample_state
 from inspect_ai.util import EarlyStop, EarlyStopping
 
 from clippool.formats.readers.inspect_tasks import STAMP
-from clippool.inspect.epochs import Epoch, Run
+from clippool.inspect.epochs import Epoch, Run, before_cleanup
 from clippool.inspect.plan import NO_SELECTION
+from clippool.model.stages import UNHEARD, Stages
 
 Stamp = dict[str, Any]
 # It is awaited before each run of a sample, and gives the stamp for that run's metadata, or None to skip it.
@@ -33,8 +34,11 @@ class _Gate:
     With `log_samples=False` it does not ask. A hook then does, and cancels an epoch before its solver runs.
     """
 
-    def __init__(self, admit: Admit, on_end: OnEnd, own: EarlyStopping | None) -> None:
-        self._admit, self._on_end, self._own = admit, on_end, own
+    def __init__(
+        self, admit: Admit, on_end: OnEnd, own: EarlyStopping | None, stages: Stages = UNHEARD
+    ) -> None:
+        self._admit, self._on_end, self._own, self._stages = admit, on_end, own, stages
+        self._at_work: set[Run] = set()  # in their solvers or scorers
         self._running: set[Run] = set()
         self.error: Exception | None = None  # Inspect would only log a hook's
 
@@ -49,6 +53,15 @@ class _Gate:
         except Exception as error:
             self.error = self.error or error
         return None
+
+    def note_start(self, run: Run) -> None:
+        self._at_work.add(run)
+        self._stages.note_start()
+
+    def note_scored(self, state: TaskState) -> None:
+        self._at_work.discard((str(state.sample_id), state.epoch))
+        if not self._at_work:
+            self._stages.note_set_up()
 
     def end(self, sample: EvalSample) -> None:
         try:
@@ -95,6 +108,9 @@ class _Hooks(Hooks):
         elif active := sample_active():
             active.interrupt("cancel")
 
+    async def on_sample_attempt_start(self, data: SampleAttemptStart) -> None:
+        _gates[-1].note_start((str(data.summary.id), data.summary.epoch))
+
     async def on_sample_end(self, data: SampleEnd) -> None:
         _gates[-1].end(data.sample)
 
@@ -111,10 +127,17 @@ def clippool_gate() -> Solver:
 
 
 def evaluate(
-    task: inspect_ai.Task, options: dict[str, Any], stamp: Stamp, admit: Admit, on_end: OnEnd
+    task: inspect_ai.Task,
+    options: dict[str, Any],
+    stamp: Stamp,
+    admit: Admit,
+    on_end: OnEnd,
+    stages: Stages = UNHEARD,
 ) -> EvalLog:
     """`stamp` goes in the log's metadata. Once a callback has raised, no more starts, and this raises too."""
-    task.early_stopping = gate = _Gate(admit, on_end, task.early_stopping)
+    task.early_stopping = gate = _Gate(admit, on_end, task.early_stopping, stages)
+    if stages is not UNHEARD:
+        before_cleanup(task, gate.note_scored)
     task.metadata = (task.metadata or {}) | {STAMP: stamp}
     if options.get("log_samples") is False:
         own = task.setup if isinstance(task.setup, Sequence) else [task.setup]

@@ -20,21 +20,25 @@ from inspect_ai.scorer import Score, Scorer, Target
 from inspect_ai.solver import TaskState
 
 from clippool.formats.readers.inspect_tasks import STAMP
-from clippool.inspect.epochs import Epoch, Run
+from clippool.inspect.epochs import Epoch, Run, before_cleanup
 from clippool.model.preparing import setting_up
 from clippool.model.shard import Rollout
+from clippool.model.stages import Stages
 
 MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of each epoch in memory
 UNLIMITED = 4096  # the worker decides how much runs at once
 
+OnScores = Callable[[list[Epoch], str], None]  # all of a rollout's epochs, and the address of their log
+
 
 @dataclass(eq=False)
 class _Request:
-    """One rollout. Its epochs run in turn, in one log, up to the first that gets no score."""
+    """One rollout. Its epochs run in turn, in one log, up to the first with no score, real or declared."""
 
     sample: Sample
     epochs: list[int]
-    on_start: Callable[[], None]  # once its sandbox is there
+    stages: Stages
+    on_scores: OnScores
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     results: list[Epoch] = field(default_factory=list)
     active: ActiveSample | None = None
@@ -47,7 +51,12 @@ class _Request:
 
     @property
     def is_done(self) -> bool:
-        return len(self.results) == len(self.epochs) or any(not one.numbers for one in self.results[-1:])
+        return len(self.results) == len(self.epochs) or not all(map(self._has_score, self.results[-1:]))
+
+    def _has_score(self, one: Epoch) -> bool:
+        return bool(
+            one.numbers or (self.stages.on_error and one.may_earn_declared_score and not self.is_stopped)
+        )
 
     def enqueue_next(self) -> None:
         enqueue_sample(self.sample, epoch=self.epochs[len(self.results)])
@@ -73,6 +82,7 @@ class _Feed(SampleSource):
         self.eval_id: str | None = None
         task.sample_source = self
         task.scorer = task.scorer and list(map(self._stoppable, task.scorer))
+        before_cleanup(task, self._note_end)
         stamp = {"job": one.job, "from_job": one.from_job, "part": self.id}
         task.metadata = (task.metadata or {}) | {STAMP: stamp}
         self._running: dict[Run, _Request] = {}
@@ -134,7 +144,14 @@ class _Feed(SampleSource):
             active.interrupt("cancel")
 
     def note_begun(self, active: ActiveSample) -> None:
-        self._running[str(active.sample.id), active.epoch].on_start()
+        self._running[str(active.sample.id), active.epoch].stages.note_start()
+
+    def _note_end(self, state: TaskState) -> None:
+        """Inspect tells of a sample only once its sandbox has gone, so it is not yet known if it failed."""
+        request = self._running[str(state.sample_id), state.epoch]
+        request.stages.note_set_up()
+        if len(request.results) + 1 == len(request.epochs):
+            request.on_scores([*request.results, Epoch(state.scores or {}, "unknown", 0, 0)], self._uri)
 
     async def next_samples(self) -> list[Sample] | None:
         if self._context is None:
@@ -208,12 +225,16 @@ class Feeder(TaskSource):
         sample: Sample,
         epochs: list[int],
         one: Rollout,
-        on_start: Callable[[], None],
+        stages: Stages,
+        on_scores: OnScores,
     ) -> AsyncIterator[tuple[list[Epoch], str]]:
-        """The outcomes, and the address of their log. `make_task` gives the job's task, with no samples."""
+        """The outcomes, and the address of their log. `make_task` gives the job's task, with no samples.
+
+        `on_scores` hears of them earlier, as soon as the last epoch is past its scorers.
+        """
         stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
         stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})
-        request = _Request(stamped, epochs, on_start)
+        request = _Request(stamped, epochs, stages, on_scores)
         fitting = (feed for feed in self.feeds.values() if feed.job == one.job and feed.takes(request.runs))
         if not (feed := next(fitting, None)):
             with setting_up():

@@ -3,7 +3,7 @@
 import asyncio
 import json
 from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager, AbstractContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, AbstractContextManager, nullcontext, suppress
 from functools import partial
 from typing import Any, ClassVar, Self
 
@@ -257,20 +257,32 @@ class _Rollouts(_Suite):
             numbers = [number for _, number in runs]
             # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.
             sample = await materialize_sample_input(sample, capture_task_input_media([sample]))
+
+        def note_scores(epochs: list[Epoch], uri: str) -> None:
+            one.set_uri(uri)
+            with suppress(Exception):  # it is raised below
+                stages.note_scores(_scores_of(plan, epochs, stages))
+
+        def note_early(epochs: list[Epoch], uri: str) -> None:
+            if plan.has_headline(epochs[-1]):  # or else its outcome depends on whose error that was
+                note_scores(epochs, uri)
+
         make_task = partial(self.task_of, one.params)
         stages.note_set_up()
         async with self._place_for(one.params):
             with self._turn_for(one.params):
-                running = self._feeder.run(make_task, sample, numbers, one, stages.note_start)
+                running = self._feeder.run(make_task, sample, numbers, one, stages, note_early)
                 async with running as (epochs, uri):
-                    one.set_uri(uri)
-                    stages.note_scores(scores := _scores_of(plan, epochs))
-                    return scores
+                    note_scores(epochs, uri)
+        stages.note_start()  # for an error to be the rollout's own
+        return _scores_of(plan, epochs, stages)
 
 
-def _scores_of(plan: Plan, epochs: list[Epoch]) -> Scores:
-    scores = plan.scores(epochs) if epochs[-1].numbers else None
+def _scores_of(plan: Plan, epochs: list[Epoch], stages: Stages) -> Scores:
+    scores = plan.scores(epochs) if all(one.numbers for one in epochs) else None
     if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
+        if stages.on_error and (scores := plan.scores_with(stages.on_error, epochs)):
+            return scores
         raise_for(epochs, first_error(epochs) or "the sample has no score")
     return scores
 
@@ -316,18 +328,21 @@ class ShardFunction(_Suite, TellsStages):
         plan, ended = self.plan_of(shard.params), dict[Run, Epoch]()
 
         async def admit(run: Run, active: ActiveSample) -> Stamp:
-            stages.note_start()
             return stamp
 
         stamp = {"job": shard.job, "shard": shard.index, "attempt": shard.attempt}
         task = self.task_of(shard.params, plan.members[shard.index])
-        log = evaluate(task, self.options, stamp, admit, ended.__setitem__)
+        log = evaluate(task, self.options, stamp, admit, ended.__setitem__, stages)
+        stages.note_start()  # for an error to be the rollout's own
         scores = []
         for index in range(plan.size(shard.index)):
             runs = plan.runs_of(shard.index, index)
             epochs = [ended[run] for run in runs if run in ended]
             is_whole = len(epochs) == len(runs) or log.status == "success"
             scores.append(plan.scores(epochs) if epochs and is_whole else {})
+        is_one_rollout = len(scores) == 1 and not plan.is_uneven  # no other gets a declared score
+        if stages.on_error and is_one_rollout and is_whole and not any(scores):
+            scores = [plan.scores_with(stages.on_error, epochs)]
         if not any(scores):
             errors = [log.error and log.error.message, *(one.error for one in ended.values())]
             raise_for(list(ended.values()), str(next(filter(None, errors), "no sample has a score")))

@@ -4,7 +4,7 @@ import copy
 import json
 import re
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import Any
 
@@ -22,7 +22,7 @@ from clippool.formats.readers.inspect_scores import Scores
 from clippool.formats.readers.inspect_tasks import input_text, need_more_than_inputs, question_text
 from clippool.formats.running.fitting import numbered_suites
 from clippool.inspect import fingerprint
-from clippool.inspect.epochs import Epoch, Run, reduced
+from clippool.inspect.epochs import Epoch, Run, reduced, with_scores
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.samples import ADDED
 
@@ -168,12 +168,37 @@ class Plan:
     def scores(self, epochs: list[Epoch]) -> Scores:
         """Those of the job's metrics that a rollout has, as the reader of logs would find them."""
         found = epochs[0].numbers if self.is_mean else reduced(epochs, self._reduce)
-        scores = {}
+        return {asked: found[name] for asked, name in self._names_in(found).items()}
+
+    def _names_in(self, found: Scores) -> dict[str, str]:
+        """The full name of each of the job's metrics that is there. A job may name one by its key alone."""
+        names = {}
         for asked in self.rules.metrics:
             by_key = [name for name in found if name.endswith(f"/{asked}")]
             if asked in found or len(by_key) == 1:
-                scores[asked] = found[asked if asked in found else by_key[0]]
-        return scores
+                names[asked] = asked if asked in found else by_key[0]
+        return names
+
+    def has_headline(self, epoch: Epoch) -> bool:
+        return self.rules.metrics[0] in self._names_in(epoch.numbers)
+
+    def scores_with(self, on_error: Mapping[str, float], epochs: list[Epoch]) -> Scores:
+        """A failed rollout's, if only the epochs that failed get the job's scores `on_error`.
+
+        There are none if it may as well raise, which gives it those scores and tells the team of the error.
+        """
+
+        def has_failed(one: Epoch) -> bool:
+            return one.has_fault() and not self.has_headline(one)
+
+        others = [one for one in epochs if not has_failed(one)]
+        if not (0 < len(others) < len(epochs) and all(one.may_earn_declared_score for one in epochs)):
+            return {}
+        names = self._names_in({name: score for one in others for name, score in one.numbers.items()})
+        filled = with_scores({names[key]: on_error[key] for key in names.keys() & on_error.keys()}, others)
+        scores = self.scores([filled if has_failed(one) else one for one in epochs])
+        scores = {metric: score for metric, score in scores.items() if metric in on_error}
+        return {} if scores.items() <= on_error.items() else scores
 
     def is_faulty(self, epochs: list[Epoch], scores: Scores) -> bool:
         """Whether a rollout lacks some of its `scores`, and may do so through a fault."""

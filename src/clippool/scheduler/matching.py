@@ -139,7 +139,7 @@ class Matching:
         request.state, is_spent = "granting", False
         if is_open and now >= self.opens_at and self._listings.current:
             while len(request.given) < request.slots and (replay := self._replays.deal(worker, info, now)):
-                request.given.append(replay)
+                request.given.append(replay.in_format(self._post.known_format()))
             is_spent = (self._budget <= 0 and bool(worker.refused_by)) or self._is_behind
             if not (is_spent or worker.verdict):
                 self._grant(request, now)

@@ -15,6 +15,7 @@ DRAW_GAP_S = 0.2  # an attempt's draws that come faster than this are told toget
 DEFAULT_CLEANUP_S = 60.0
 MAX_RETRY_S = 86_400
 EVERY_SHARD = -1
+ON_ERROR_FORMAT = 13
 
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_WORKER_CHARS)]
 TaskName = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -103,6 +104,11 @@ class Assignment(Struct, omit_defaults=True, gc=False):
     is_single: bool = (
         False  # the job says that a shard has one rollout. If it says nothing, there may be more
     )
+    on_error: dict[str, float] | None = None  # the declared scores, for a function that reduces several runs
+
+    def in_format(self, known_format: int) -> "Assignment":
+        is_known = not self.on_error or known_format >= ON_ERROR_FORMAT
+        return self if is_known else msgspec.structs.replace(self, on_error=None)
 
 
 class Draw(Struct, frozen=True, omit_defaults=True, gc=False):

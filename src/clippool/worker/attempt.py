@@ -61,6 +61,8 @@ class Attempt:
         self.beat_s, self.lazy_s = given.beat_s, given.lazy_s
         self.began_at = self.stepped_at = self.told_at = now
         self.timed_from = now  # the start of what its time limit is for
+        # A rollout and its set-up have a clock each. This is the one that stands, once the rollout has begun.
+        self._paused_s: float | None = None
         self.is_between = False
         self.if_cut_short: Progress | None = None
         self.stopped_at = self.due_at = math.inf
@@ -78,8 +80,9 @@ class Attempt:
         is_set_up = self.started is None and progress.started is not None
         if progress.steps != self.steps or self.is_waiting or is_set_up:
             self.stepped_at = self.timed_from = now
-        elif self.is_between and not progress.is_between:
-            self.timed_from = now
+            self._paused_s = None
+        elif self.is_between != progress.is_between and (self.is_between or self._paused_s is not None):
+            self.timed_from, self._paused_s = now - (self._paused_s or 0), now - self.timed_from
         self.is_between, self.if_cut_short = progress.is_between, progress.if_cut_short
         self.steps, self.started, self.end = progress.steps, progress.started, progress.end
         if progress.outcome and progress.outcome.is_one_draw:

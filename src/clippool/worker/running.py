@@ -48,6 +48,7 @@ class Run(Stages):
     ) -> None:
         self.function, self.form, self.cleanup_s = function, form_of(function), start.cleanup_s
         self.job, self._given, self._send = start.assignment.job, start.assignment, send
+        self.on_error = self._given.on_error
         self.params = (_shared_params if self.form == "rollout" else json.loads)(bytes(self._given.params))
         self._given.params = type(self._given.params)()
         self.cursor = Cursor(start, self.form, time.monotonic())

@@ -19,6 +19,7 @@ from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.jobs import hangs
 from clippool.scheduler.jobs.attempts import OPEN_END
 from clippool.scheduler.jobs.dealing import Dealer, Dealt
+from clippool.scheduler.jobs.hearing import declared_scores
 from clippool.scheduler.jobs.outbox import ShardReport
 from clippool.scheduler.jobs.reserves import Reserves
 from clippool.scheduler.jobs.state import ANY_TEAM, FAILED_WHOLE, JobState, subjects_of
@@ -86,6 +87,11 @@ class TaskJob(JobState):
     def params_digest(self) -> str:
         return hashlib.blake2b(self.params, digest_size=8).hexdigest()
 
+    @cached_property
+    def _on_error(self) -> dict[str, float] | None:
+        scores = zip(self.metrics, declared_scores(self.spec, "error") or (), strict=False)
+        return {name: score for name, score in scores if score is not None} or None
+
     def is_ready(self, now: float) -> bool:
         """It has something to deal. A job whose reports cannot be saved would only waste rollouts.
 
@@ -127,6 +133,7 @@ class TaskJob(JobState):
             needs_draws=dealt.needs_draws,
             reach=dealt.reach,
             is_single=spec.most_rollouts == 1,
+            on_error=self._on_error,
         )
 
     def tick(self, fleet: Census, has_backlog: bool, missing: Set[str], now: float) -> None:
