@@ -327,7 +327,8 @@ class Host:
         for _ in range(min(grant.slots, self._most_starts(job))):
             if not (job.is_ready(now) and (dealt := job.deal(worker, fleet, now, grant.keeps_last))):
                 break
-            given.append(job.assignment(dealt, worker.info.name, self._secret))
+            one = job.assignment(dealt, worker.info.name, self._secret)
+            given.append(one.in_format(self._post.known_format()))
             fleet = fleet._replace(idle_slots=fleet.idle_slots - 1) if fleet.idle_slots else fleet
         self._changed(job, now, worker.id)
         return given if job.id in self.jobs else []
