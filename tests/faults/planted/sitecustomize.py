@@ -27,10 +27,12 @@ def no_dedup():
     def make(pool_counted):
         def twice(*args, **spec):
             *columns, name_of = args
+            if not spec["conflicting"]:
+                return pool_counted(*args, **spec)
             copies = 1 + np.isin(columns[0], list(spec["conflicting"]))
             doubled = [np.arange(copies.sum()), *(column.repeat(copies, axis=0) for column in columns[1:])]
             plain = {"total_shards": int(copies.sum()), "unscored": None, "group": None, "group_names": ()}
-            wrong = pool_counted(*doubled, name_of, **spec | plain)
+            wrong = pool_counted(*doubled, name_of, **spec | plain | {"provenance": None})
             return msgspec.structs.replace(pool_counted(*args, **spec), estimate=wrong.estimate)
 
         return twice
