@@ -1,15 +1,20 @@
+import asyncio
 import os
 import re
 import signal
 import time
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import pytest
+from prometheus_client import CollectorRegistry
 from prometheus_client.parser import text_string_to_metric_families
 
 import clippool
 from clippool.node.local import LocalCluster
+from clippool.protocol.reports.values import Closed
+from clippool.server import metrics
 
 pytestmark = pytest.mark.integration
 
@@ -60,6 +65,23 @@ def test_one_scrape_per_node_adds_up_to_what_happened(own_cluster, scrape):
     assert sums["reports_received_total", None] >= 60  # a slow answer makes the client send again
     assert sums["jobs_admitted_total", None] >= 7
     assert sums["process_resident_memory_bytes", None] > 0
+
+
+@pytest.mark.parametrize(("silent_s", "count"), [(0, 0), (600, 1)])
+def test_the_second_replica_counts_a_job_only_if_the_first_stays_silent(silent_s, count, monkeypatch):
+    async def close():
+        summary = mock.Mock(status="cancelled")
+        closed = mock.Mock(Closed, is_restored=False, summary=summary, accepted_ms=0, closed_ms=1, body=b"{}")
+        metrics._Closings(reducer, registry)._on_decided(1, closed)
+        await asyncio.sleep(0.02)  # timers fire in their order
+
+    reducer, registry = mock.Mock(), CollectorRegistry()
+    reducer.name, reducer.replica.map.placement_of(1).reducers = "b", ("a", "b", "c")
+    reducer.peers.is_live, reducer.peers.silent_for_s = "a".__ne__, {"a": silent_s}.get
+    for name in "TALLY_DELAY_S", "STALL_S":
+        monkeypatch.setattr(metrics, name, 0.001, raising=False)
+    asyncio.run(close())
+    assert registry.get_sample_value("clippool_jobs_closed_total", {"status": "cancelled"}) == count
 
 
 def test_the_manual_lists_exactly_the_metrics(own_cluster, scrape):

@@ -27,6 +27,7 @@ from clippool.server.routing import Request, Response, Route
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 DURATION_BUCKETS_S = (0.1, 1, 10, 60, 300, 1800, 3600, 6 * 3600, 86_400)
 TALLY_DELAY_S = 0.05  # the job's waiting readers are answered first
+STALL_S = 10  # a replica that is silent for no longer has only stalled
 
 
 class _Family(NamedTuple):
@@ -131,9 +132,13 @@ class _Closings:
         if isinstance(value, Closed) and not value.is_restored:
             reducers = self._reducer.replica.map.placement_of(key).reducers
             if next(filter(self._reducer.peers.is_live, reducers), None) == self._reducer.name:
-                asyncio.get_running_loop().call_later(TALLY_DELAY_S, self._tally, value)
+                earlier = reducers[: reducers.index(self._reducer.name)]
+                delay_s = STALL_S if earlier else TALLY_DELAY_S
+                asyncio.get_running_loop().call_later(delay_s, self._tally, value, earlier)
 
-    def _tally(self, closed: Closed) -> None:
+    def _tally(self, closed: Closed, earlier: Sequence[str]) -> None:
+        if any(self._reducer.peers.silent_for_s(name) < STALL_S for name in earlier):
+            return  # it is back, and counts the job itself
         summary = closed.summary
         self._jobs.labels(summary.status).inc()
         self._duration.observe(max(closed.closed_ms - closed.accepted_ms, 0) / 1000)

@@ -1,0 +1,9 @@
+# A closed job was counted twice
+
+**Found by** a run of the whole suite on a busy machine: `test_one_scrape_per_node_adds_up_to_what_happened` summed 7 final jobs of 6.
+
+**Cause.** A job's first live replica counts it in the metrics. If that one stalls for a fraction of a second as the job closes, the second takes itself for the first, and both count it.
+
+**Fix.** A later replica counts the job after 10 s, and only if the earlier ones have been silent all that time. While a node is down, its jobs so reach the metrics 10 s late.
+
+**Test:** `test_the_second_replica_counts_a_job_only_if_the_first_stays_silent`.
