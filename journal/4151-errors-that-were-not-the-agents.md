@@ -15,6 +15,4 @@ We tried to withhold it once an epoch had a score. An independent test found tha
 
 **Tests.** `test_a_key_that_is_first_needed_within_a_sample_is_the_workers_error`, `test_what_is_no_score_is_a_failure_that_earns_no_declared_score`, and `tests/harnesses/test_inspect_stages.py`.
 
-**Still open,** in `tests/known_issues/test_declared_scores.py`. That pass under `max` is one case: to keep it, a worker would need the declared score, and would reduce with it.
-An independent test, run by a model, found the other (`third-draws-timed-out-draws-raise-the-limit`). With `score_on_timeout` and no `rollout_timeout_s`, draws that timed out count as finished ones, and raise the learnt limit thirtyfold.
-The later hung draws then got stand-ins at the deadline, and a true 0.89 was given as 0.92, in an interval that held it. No fix was tried.
+Entries 4300 and 4301 fix what this one left open.

@@ -1,6 +1,6 @@
 # Sandboxes still used up the time limit
 
-Found by an independent test of the connectors, run by a model: `clients-teardown-scores-zero` and `clients-later-sandboxes-score-zero`. Entry 4150 had covered only a rollout's first sandbox.
+Found by an independent test of the connectors, run by a model: `clients-teardown-scores-zero`, `clients-later-sandboxes-score-zero` and `clients-shard-function-sandbox-scores-zero`. Entry 4150 had covered only a rollout's first sandbox.
 
 **How it showed.** Passes got `score_on_timeout` while their sandbox was removed, or while that of a later epoch was made. A true 1 was final at 0.
 

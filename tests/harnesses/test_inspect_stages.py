@@ -2,6 +2,7 @@
 
 import asyncio
 import importlib
+import math
 import signal
 import time
 from contextvars import copy_context
@@ -179,6 +180,7 @@ CRASH, NO_KEY = ValueError("the agent crashed"), PrerequisiteError("no key")
         ("max", [CRASH, CRASH], "declared"),
         ("max", [CRASH, "C", NO_KEY], "the worker's"),
         ("max", [NO_KEY, "C"], "the worker's"),
+        ("max", ["C", CRASH, math.nan], "the worker's"),
     ],
 )
 def test_under_a_reducer_only_the_epoch_that_raised_gets_the_declared_score(
@@ -211,6 +213,11 @@ def test_a_package_that_the_task_itself_lacks_is_the_workers_error(form, grade, 
         return grade()
 
     assert outcome_of(form, partial(task_with, grade=score, samples=1), {"grader": 0}) == expected
+
+
+@pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
+def test_a_sample_that_has_no_score_and_raised_nothing_earns_no_declared_score(form):
+    assert outcome_of(form, scripted("mean", math.nan), {"grader": 0}) == "the worker's"
 
 
 class Noted(Stages):

@@ -46,9 +46,9 @@ class Epoch(NamedTuple):
         return (self.error or "").startswith(("CancelledError(", "Cancelled("))
 
     @property
-    def may_earn_declared_score(self) -> bool:
-        """An error does only if it is that of a sample which had begun, on a fit worker."""
-        return not (self.is_workers_fault or self.is_cancelled)
+    def has_own_error(self) -> bool:
+        """Whether the sample raised once it had begun, on a fit worker. Only that earns a declared score."""
+        return bool(self.error) and not (self.is_workers_fault or self.is_cancelled)
 
     def has_fault(self, scorer: str | None = None) -> bool:
         """Whether it crashed, had a grader fail, or got no score at all."""
@@ -78,8 +78,8 @@ def first_error(epochs: list[Epoch]) -> str | None:
     return next((one.error for one in epochs if one.error), None)
 
 
-def raise_for(epochs: list[Epoch], why: str) -> NoReturn:
-    is_own = epochs and all(one.may_earn_declared_score for one in epochs)
+def raise_for(failed: list[Epoch], why: str) -> NoReturn:
+    is_own = failed and all(one.has_own_error for one in failed)
     with nullcontext() if is_own else setting_up():
         raise RuntimeError(why)
 

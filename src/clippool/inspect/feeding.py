@@ -54,9 +54,7 @@ class _Request:
         return len(self.results) == len(self.epochs) or not all(map(self._has_score, self.results[-1:]))
 
     def _has_score(self, one: Epoch) -> bool:
-        return bool(
-            one.numbers or (self.stages.on_error and one.may_earn_declared_score and not self.is_stopped)
-        )
+        return bool(one.numbers or (self.stages.on_error and one.has_own_error and not self.is_stopped))
 
     def enqueue_next(self) -> None:
         enqueue_sample(self.sample, epoch=self.epochs[len(self.results)])

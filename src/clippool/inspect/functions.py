@@ -283,7 +283,7 @@ def _scores_of(plan: Plan, epochs: list[Epoch], stages: Stages) -> Scores:
     if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
         if stages.on_error and (scores := plan.scores_with(stages.on_error, epochs)):
             return scores
-        raise_for(epochs, first_error(epochs) or "the sample has no score")
+        raise_for([*filter(plan.has_failed, epochs)], first_error(epochs) or "the sample has no score")
     return scores
 
 
@@ -345,7 +345,10 @@ class ShardFunction(_Suite, TellsStages):
             scores = [plan.scores_with(stages.on_error, epochs)]
         if not any(scores):
             errors = [log.error and log.error.message, *(one.error for one in ended.values())]
-            raise_for(list(ended.values()), str(next(filter(None, errors), "no sample has a score")))
+            raise_for(
+                [*filter(plan.has_failed, ended.values())],
+                str(next(filter(None, errors), "no sample has a score")),
+            )
         if len(metrics := plan.rules.metrics) == 1:
             return [one.get(metrics[0]) for one in scores]
         return [dict.fromkeys(metrics) | one for one in scores]

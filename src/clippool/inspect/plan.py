@@ -182,21 +182,21 @@ class Plan:
     def has_headline(self, epoch: Epoch) -> bool:
         return self.rules.metrics[0] in self._names_in(epoch.numbers)
 
+    def has_failed(self, epoch: Epoch) -> bool:
+        return epoch.has_fault() and not self.has_headline(epoch)
+
     def scores_with(self, on_error: Mapping[str, float], epochs: list[Epoch]) -> Scores:
         """A failed rollout's, if only the epochs that failed get the job's scores `on_error`.
 
         There are none if it may as well raise, which gives it those scores and tells the team of the error.
         """
-
-        def has_failed(one: Epoch) -> bool:
-            return one.has_fault() and not self.has_headline(one)
-
-        others = [one for one in epochs if not has_failed(one)]
-        if not (0 < len(others) < len(epochs) and all(one.may_earn_declared_score for one in epochs)):
+        others = [one for one in epochs if not self.has_failed(one)]
+        failed = [one for one in epochs if self.has_failed(one)]
+        if not (others and failed and all(one.has_own_error for one in failed)):
             return {}
         names = self._names_in({name: score for one in others for name, score in one.numbers.items()})
         filled = with_scores({names[key]: on_error[key] for key in names.keys() & on_error.keys()}, others)
-        scores = self.scores([filled if has_failed(one) else one for one in epochs])
+        scores = self.scores([filled if self.has_failed(one) else one for one in epochs])
         scores = {metric: score for metric, score in scores.items() if metric in on_error}
         return {} if scores.items() <= on_error.items() else scores
 
