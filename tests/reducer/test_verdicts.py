@@ -326,6 +326,31 @@ def test_a_from_job_takes_no_score_of_a_worker_that_the_team_had_redone(is_late,
     run(scenario)
 
 
+@pytest.mark.parametrize("scores", ["with no redo", "after its redo", "late", "of the cleared worker"])
+def test_a_from_job_takes_no_score_from_before_a_ban_that_a_cancel_overtook(scores, monkeypatch):
+    async def cancel(world, job_id="j"):
+        return await world.call(lambda reducer: reducer.jobs.cancel(job_id), "n1/0")
+
+    async def scenario(world):
+        await submit(world, close="hold")
+        await report(world, ["good"] if scores == "with no redo" else ["good", "bad"])
+        await route(world, "/v1/workers/ban", {"worker": "bad"})
+        await until(lambda: generations(world) == {int(scores != "with no redo")})
+        monkeypatch.setattr(Replica, "enforce_verdicts", lambda *_: None)
+        if scores == "late":
+            await cancel(world)
+        if is_cleared := scores == "of the cleared worker":
+            await route(world, "/v1/workers/clear", {"worker": "bad"})
+        await report(world, ["good", "bad", "bad", "other"], generation=int(is_cleared))
+        await cancel(world)
+        await route(world, "/v1/workers/clear", {"worker": "bad"})
+        await submit(world, "next", from_job="j")
+        counted = (await cancel(world, "next")).job.result.counted
+        assert list(counted) == ([0, 1, 2, 3] if is_cleared else [0, 3])
+
+    run(scenario)
+
+
 @pytest.mark.parametrize("is_convicted_first", [False, True])
 def test_another_teams_from_job_counts_no_score_of_a_convict_but_those_of_its_namesakes(is_convicted_first):
     def convict(world, *names):

@@ -440,14 +440,13 @@ class Jobs:
         known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
-            may_leave_out = asked.spec.without_workers or (old.spec.task and old.outdated)
-            on_offer = workers_in(counted) | workers_in(late) if may_leave_out else set()
+            on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
             (failed := FailedShards()).merge(old.failed)
             failed.add(failed_late)
-            without = kept_out_among(on_offer, old) if old.spec.task else set()
+            without = kept_out_among(counted, old) | kept_out_among(late, old) if old.spec.task else set()
             taking = replace(spec, without_workers=sorted(without.union(spec.without_workers or ())) or None)
             rows = (resumed := Resumed(taking, old)).rows(counted), resumed.rows(late)
             taken = taken_over(taking, *rows, Outdated(old.outdated), old.spec, failed.packed)

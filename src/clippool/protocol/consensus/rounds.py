@@ -15,6 +15,7 @@ from clippool.protocol.job.job_errors import Step
 from clippool.protocol.job.looks import GoalUnmet, Ordering, Reading
 from clippool.protocol.job.outcome import Pooled, Sealed
 from clippool.protocol.job.redo import Holders, decide_redos
+from clippool.protocol.job.verdicts import owed_a_redo
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.reports import values
@@ -341,7 +342,10 @@ class Round:
             self._set_back(step_for(self._sealed.cause), closed, now)
         else:
             fence_ns = max(one.heard_ns for one in self._promises.values())
-            closed = replace(closed, fence_ns=fence_ns, outdated=Outdated.by(self._sealed.redos).generations)
+            outdated = Outdated.by(self._sealed.redos).generations
+            if self._sealed.cause == "cancelled":
+                outdated |= owed_a_redo(self.job, self._replica.rulings)
+            closed = replace(closed, fence_ns=fence_ns, outdated=outdated)
             is_unchanged = self.job.table.edit == self._prepared_edit
             self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
 

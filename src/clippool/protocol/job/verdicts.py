@@ -15,7 +15,9 @@ from clippool.model.provenance import Source, source_key, workers_of
 from clippool.model.scopes import barred_from, is_barred, is_local
 from clippool.model.tokens import may_report, teams_in
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.reports.values import Closed, RedoDecision
+from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.sources import workers_in
+from clippool.protocol.reports.values import Closed, RedoDecision, Reports
 
 OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
@@ -139,11 +141,24 @@ def kept_out(redos: Sequence[RedoDecision]) -> list[str]:
     return [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
 
 
-def kept_out_among(workers: Iterable[str], closed: Closed) -> set[str]:
-    """The same for a closed job with a task. It may hold their late scores, or have been cancelled."""
+def kept_out_among(reports: Reports, closed: Closed) -> set[str]:
+    """The same for a closed job with a task. It may hold their late scores, or have been cancelled.
+
+    A verdict may have been lifted, so its worker is among them only if it has a score from before its redo.
+    """
+    if not (closed.outdated and reports.rows):
+        return set()
     for_verdicts = {at for at, one in enumerate(closed.redo_requests, 1) if one.startswith(_FOR_VERDICT)}
-    keys = {key for key, generation in closed.outdated.items() if generation not in for_verdicts}
-    return {name for name in workers if source_key(name) in keys}
+    are_older = Outdated(closed.outdated).knowing(reports.names.get).are_older(reports.array)
+    with_older = workers_in(msgspec.structs.replace(reports, rows=reports.array[are_older].tobytes()))
+    redone_in = {name: closed.outdated.get(source_key(name)) for name in workers_in(reports)}
+    return {name for name, at in redone_in.items() if at and (at not in for_verdicts or name in with_older)}
+
+
+def owed_a_redo(job: JobReplica, rulings: Rulings) -> dict[int, int]:
+    """As `Outdated.generations`, for the redo that a cancel does not wait for."""
+    redos = note.redos if (note := voiding_note(job, rulings)) else ()
+    return {source_key(name): job.table.generation + 1 for one in redos for name in one.workers}
 
 
 def redone_for_verdicts(redos: Sequence[RedoDecision]) -> set[str]:
