@@ -27,6 +27,7 @@ def gone_back(tmp_path):
         site.wait_healthy()
 
     def go_back():
+        shutil.copytree(series, tmp_path / "as it was")
         shutil.rmtree(data)
         old.rename(data)
 
@@ -49,14 +50,17 @@ def gone_back(tmp_path):
         yield site, series
 
 
-@pytest.mark.parametrize("parts", [False, True], ids=["the same redos", "other redos"])
-def test_a_job_that_is_open_on_old_disks_gets_its_later_changes_from_the_series(tmp_path, parts):
+@pytest.mark.parametrize("history", ["not yet saved", "the same redos", "other redos"])
+def test_a_job_that_is_open_on_old_disks_gets_its_later_changes_from_the_series(tmp_path, history):
     with gone_back(tmp_path) as (site, series), site.client() as client:
         job = client.job("job")
         assert list(job.status().progress.counted) == [0, 1, 2]
-        if parts:
+        if parts := history == "other redos":
             job.redo(shards=[0])
-            site.wait_for_backup()
+        if history == "not yet saved":
+            series = tmp_path / "as it was"
+        else:
+            site.wait_for_backup()  # a round that began before most nodes were up says that it may lack some
         for _ in range(2):
             restored = site.verb("restore", series, code=int(parts))
             assert (restored["topped_up"], restored["open"]) == (["job"] * (not parts), [])
