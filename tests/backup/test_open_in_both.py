@@ -94,3 +94,19 @@ def test_a_later_history_does_not_erase_a_redo_that_the_series_has(tmp_path):
             assert [(one.shard, one.worker) for one in client.job("job").reports()] == [
                 (shard, "w") for shard in (1, 3, 4, 5, 7)
             ]
+
+
+def test_a_forgotten_job_whose_id_was_submitted_again_is_named(tmp_path):
+    (store := tmp_path / "store").mkdir()
+    with Site(tmp_path / "site", store) as site, site.client() as client:
+        client.submit("job", shards=10, **PLAN)
+        report(client, "job", range(3))
+        old = site.wait_for_backup().location
+        site.lose_every_disk()
+        client.submit("job", shards=10, **PLAN)
+        new = site.wait_for_backup().location
+        site.power_off(*site.names)
+        shutil.copytree(f"{new}/open", f"{old}/open", dirs_exist_ok=True)  # as if it had kept its series
+        site.start(*site.names)
+        site.wait_healthy()
+        assert site.verb("restore", old, code=1)["conflicting"] == ["job"]

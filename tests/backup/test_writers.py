@@ -160,6 +160,30 @@ def test_jobs_are_kept_after_a_second_loss_that_old_disks_give_the_same_version(
     run(scenario)
 
 
+@pytest.mark.parametrize(
+    "loss", [{"accept_loss_before": 2}, {"given_up": ["n1/0"]}], ids=["accept-loss", "recover"]
+)
+@pytest.mark.parametrize(("closed_ms", "is_kept"), [(9, False), (11, True)])
+def test_a_new_writer_keeps_a_job_whose_result_the_last_one_saved_after_a_loss(
+    series, monkeypatch, loss, closed_ms, is_kept
+):
+    """The last writer ended its last round before the operator acted, and failed in the next."""
+
+    def kept_by_a_new_writer(job_id):
+        series.add(OPEN, 1, packs.pack([packs.Piece(key_of(job_id), 1, "entry", "n1/0", 0, 1, b"")]))
+        shipper = Shipper(mock.Mock(), series, keeper.Order("", "n1", [], BackupSettings("/store"), "one"))
+        shipper._save_ledger = mock.AsyncMock(return_value=True)
+        asyncio.run(shipper.save())
+        return shipper._open.kept_since(0)
+
+    series.replace_rounds([], Round(10, 10))
+    add_job(series, "job", closed_ms)
+    now = Reach([], replace(PartitionMap.first([REPLICAS] * PARTITIONS), **loss), {})
+    monkeypatch.setattr("clippool.node.backup.shipper.reach", mock.AsyncMock(return_value=now))
+    for job_id in "job", "one from after the loss":
+        assert kept_by_a_new_writer(job_id) == ({key_of("job")} if is_kept else set())
+
+
 def test_a_writer_whose_clock_is_ahead_expires_nothing(series):
     add_job(series, "job", 10)
     order = keeper.Order("", "n1", [], BackupSettings("/store"), "one")

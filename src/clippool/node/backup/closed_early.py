@@ -32,7 +32,9 @@ async def add_late(operator: Operator, now: Reach, entry: Entry, pieces: list[Pi
     if not (now.map.accept_loss_before or any(one.replica == KEPT for one in pieces)):
         return None
     holders = now.holders_of(key := key_of(entry.id))
-    job = await _export(operator, holders, key)
+    job, answered = await _export(operator, holders, key)
+    if not (job and job.counted) and answered < now.map.placement_of(key).quorum:
+        return False
     if not job or (closed := unpack_closed(job.closed)).nonce != entry.nonce or closed.is_deleted:
         return None
     if not job.counted and closed.digest != NO_REPORTS:  # they have expired
@@ -77,16 +79,19 @@ def _unknown_failures(
     return np.flatnonzero(failed & ~have_failed(closed.failed or b"", layout.shards)).tolist()
 
 
-async def _export(operator: Operator, holders: list[tuple[Node, int]], key: int) -> PackedJob | None:
-    """With its counted reports, if any holder has those."""
-    found = None
+async def _export(
+    operator: Operator, holders: list[tuple[Node, int]], key: int
+) -> tuple[PackedJob | None, int]:
+    """With its counted reports, if any holder has those, and how many answered."""
+    found, answered = None, 0
     for node, index in holders:
         with suppress(Unavailable):  # a listing first archives what has closed
             await operator.link.call(node, ListJobs(index, 0, key.to_bytes(8, "little")), Listing)
             found = (await operator.link.call(node, Export(index, [key]), list[PackedJob | None]))[0] or found
+            answered += 1
             if found and found.counted:
                 break
-    return found
+    return found, answered
 
 
 def _late_in(

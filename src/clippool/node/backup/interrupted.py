@@ -41,8 +41,11 @@ from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Report
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports
 
 
-def read_pieces(series: Series) -> tuple[dict[int, list[Piece]], int]:
-    """By key, and how many were damaged. Of two jobs that had one id, it keeps the later."""
+def read_pieces(series: Series, left_out: list[Entry] | None = None) -> tuple[dict[int, list[Piece]], int]:
+    """By key, and how many were damaged.
+
+    Of two jobs that had one id, it keeps the later. The other is added to `left_out` if it has reports.
+    """
     found, damaged = dict[int, list[Piece]](), 0
     for name, data in series.each(OPEN):
         for piece in packs.unpack(data):
@@ -54,6 +57,9 @@ def read_pieces(series: Series) -> tuple[dict[int, list[Piece]], int]:
     for pieces in found.values():
         pieces.sort(key=lambda one: one.at_ms)
         nonce = (entry_in(pieces) or pieces[-1]).nonce
+        others = {one.nonce for one in pieces if one.kind == "reports"} - {nonce}
+        if left_out is not None and (other := entry_in([one for one in pieces if one.nonce in others])):
+            left_out.append(other)
         pieces[:] = [one for one in pieces if one.nonce == nonce]
     return found, damaged
 

@@ -77,7 +77,8 @@ async def restore(
     vouched = await backup_ledger.vouched_for(operator.ledger, keys) if is_current else None
 
     # The pieces are read first, since a running cluster deletes them once it has saved the result.
-    jobs, summary.damaged = await asyncio.to_thread(interrupted.read_pieces, series)
+    namesakes = list[Entry]()
+    jobs, summary.damaged = await asyncio.to_thread(interrupted.read_pieces, series, namesakes)
     marks, marked = await asyncio.to_thread(_survey, series)
     entries = {key: interrupted.entry_in(pieces) for key, pieces in jobs.items()}
     held = np.fromiter(jobs, np.uint64, len(jobs))
@@ -93,6 +94,7 @@ async def restore(
     ids = {entry.id for key in jobs if (entry := entries[key]) and not amended.is_deleted(key, entry)}
     summary.interrupted = sorted(ids.difference(of_open.conflicting, of_open.too_new))
     summary.too_new = of_open.too_new
+    summary.conflicting += sorted(one.id for one in namesakes if not amended.is_deleted(key_of(one.id), one))
     await _top_up_all(operator, {id: jobs[key_of(id)] for id in sorted(of_open.conflicting)}, summary)
     if unsure := [
         entry.id for key in jobs if (entry := entries[key]) and interrupted.lacks_a_redo(jobs[key])
@@ -150,7 +152,7 @@ async def _add_late_all(
         now = now or await reach(operator.link, await operator.nodes())
         if entry := interrupted.entry_in(pieces):
             outcomes[entry.id] = await add_late(operator, now, entry, pieces)
-    summary.closed_early += sorted(id for id, is_whole in outcomes.items() if is_whole is not None)
+    summary.closed_early += sorted(id for id, is_whole in outcomes.items() if is_whole)
     if short := sorted(id for id, is_whole in outcomes.items() if is_whole is False):
         summary.lacks.append(f"reports or redos that these closed jobs could not take: {', '.join(short)}")
     return any(one is not None for one in outcomes.values())

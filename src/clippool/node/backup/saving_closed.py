@@ -81,6 +81,11 @@ class ClosedSaver:
         interrupted = set(asked[self._marks.has(parts.interruptions_of(asked))].tolist())
         return set(asked[self._keys.has(asked)].tolist()) - (interrupted - self.amended.deleted.keys())
 
+    def closed_since(self, at_ms: int) -> set[int]:
+        """Of the jobs that the series has. It reads every list of marks."""
+        lists = parts.all_marks(self._series).values()
+        return {key for marks in lists for key in marks["key"][marks["closed_ms"] >= at_ms].tolist()}
+
     def troubled_ids(self) -> list[str]:
         ids = {f"key {key:016x}" for key in self.troubled.keys() - self._summaries.keys()}
         for summary in {id(one): one for one in self._summaries.values()}.values():

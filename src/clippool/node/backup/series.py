@@ -38,6 +38,7 @@ class Round(msgspec.Struct, frozen=True):
     lacks: list[str] = []  # in words
     objects: dict[str, list[str]] = {}  # names by folder. Releases before 0.13 list none
     accepted_loss: int = 0  # the map's `accept_loss_before`, once the jobs that it bears on are `packs.KEPT`
+    given_up: list[str] = []  # likewise. The disks that go on without these may be old ones
 
 
 class Series:

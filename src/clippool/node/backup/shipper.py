@@ -56,7 +56,7 @@ class Shipper:
         self._closed = ClosedSaver(series, operator, self._every_s)
         self._ledger = LedgerSaver(series, self._closed.amended)
         self._last = series.last_round()
-        self._accepted_loss = self._last.accepted_loss
+        self._accepted_loss, self._given_up = self._last.accepted_loss, self._last.given_up
         self._own_at_ms = 0  # of the last round that this writer recorded
         self._caught_up_at: float | None = None  # when the last round began, if it caught up with a quorum
         checks = {OPEN: self._open.check, CLOSED: self._closed.check, LEDGER: self._ledger.check}
@@ -82,10 +82,13 @@ class Shipper:
         if not before:  # results do not wait while a new writer reads the packs
             await self._closed.save(now, may_wait=False)
         await self._open.save(now, at_ms, self._closed.have_results, may_wait=caught_up_at is not None)
-        if now.map.accept_loss_before not in (0, self._accepted_loss):
+        has_new_loss = now.map.accept_loss_before not in (0, self._accepted_loss)
+        if has_new_loss or set(now.map.given_up).difference(self._given_up):
             recent |= self._closed.new_results
+            recent |= await asyncio.to_thread(self._closed.closed_since, self._last.at_ms)  # by any writer
             await self._open.keep_all(at_ms, lambda keys: self._closed.have_results(keys) - recent)
         self._accepted_loss = now.map.accept_loss_before  # old disks can take it back, and then repeat it
+        self._given_up = now.map.given_up
         if not (is_whole := await self._closed.save(now, may_wait=caught_up_at is not None)):
             lacks.append("closed jobs that it has yet to copy")
         has_waiting = self._open.has_waiting or self._closed.has_waiting()
@@ -105,7 +108,7 @@ class Shipper:
         self._caught_up_at = began if is_whole else None
         if has_all:  # or else the last round's list shows what is gone, until that is saved again
             whole_at_ms = at_ms - round((began - whole_at) * 1000) if is_whole else 0
-            self._record(Round(at_ms, whole_at_ms, lacks, objects, self._accepted_loss))
+            self._record(Round(at_ms, whole_at_ms, lacks, objects, self._accepted_loss, self._given_up))
         return Progress(self._series.name, whole_at if is_whole else None, lacks)
 
     def _record(self, own: Round) -> None:

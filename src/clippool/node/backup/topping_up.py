@@ -34,7 +34,7 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     if now.map.known_format < MERGE_FORMAT:
         return None
     placement, holders = now.map.placement_of(key := key_of(entry.id)), now.holders_of(key)
-    have_had, have_closed = list[tuple[Node, int]](), list[tuple[Node, int]]()
+    have_had, lack_it = list[tuple[Node, int]](), list[tuple[Node, int]]()
 
     async def merge(copy: Copy) -> list[list[RedoDecision]]:
         """The redos of each replica that has the job. One that lacks it, or fails, is asked no more."""
@@ -44,8 +44,8 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
             with suppress(Unavailable):
                 request = MergeOpen(index, encode(copy))
                 redos = await operator.link.call(node, request, list[RedoDecision] | None)  # type: ignore[arg-type]
-                if redos is None and (node, index) in have_had:
-                    have_closed.append((node, index))
+                if redos is None:
+                    lack_it.append((node, index))
             if redos is None:
                 holders.remove((node, index))
             else:
@@ -53,7 +53,7 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
         return found
 
     if not (own := await merge(Copy(key, entry, [], Reports(), Note(), 0))):
-        return None
+        return None if len(lack_it) >= placement.quorum else False
     have_had += holders
     saved, latest = interrupted.redos_in(pieces), max(own, key=len)
     if interrupted.lacks_a_redo(pieces):
@@ -86,7 +86,8 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
                 return False
             await asyncio.sleep(POLL_S)
     is_whole = sum(shared_steps(saved, one) == len(saved) for one in own) >= placement.quorum
-    return None if not is_whole and have_closed else is_whole
+    has_closed = any(one in lack_it for one in have_had)
+    return None if not is_whole and has_closed else is_whole
 
 
 async def _adds_scores(
