@@ -62,6 +62,32 @@ def test_a_prompt_neither_hides_other_questions_nor_passes_for_them(prompt, ques
         assert are_other(a(first), b(second)) == is_other
 
 
+WORDLESS = {
+    "booleans": lambda at: " ".join(random.Random(at).choices(["True", "False", "and", "or", "not"], k=20)),
+    "brackets": lambda at: " ".join(random.Random(at).choices("()[]<>", k=20)),
+    "digits": lambda at: " ".join(random.Random(at).choices("1234", k=36)),
+}
+
+
+@pytest.mark.parametrize("text_of", WORDLESS.values(), ids=WORDLESS)
+@pytest.mark.parametrize(
+    ("questions", "is_other"),
+    [
+        (range(50), False),
+        (range(300), False),
+        (range(1000, 1070), True),
+        ([one for one in range(200) if one != 50], True),
+        ([one for one in range(200) if one != 150], True),
+    ],
+    ids=["fewer", "more", "others", "one dropped", "a late one dropped"],
+)
+def test_questions_with_no_words_of_their_own_are_told_apart(text_of, questions, is_other):
+    first, second = (list(map(text_of, own)) for own in (range(200), questions))
+    for a, b in product((log, job), repeat=2):
+        assert are_other(a(first), b(second)) == is_other
+    assert are_other(log(first), log([f"{REWORDED}{text} is" for text in second])) == is_other
+
+
 def test_a_question_is_known_beside_a_document_that_has_the_next_one():
     texts = [prose(at, 10) for at in range(SIZE + 1)]
     assert not are_other(log(texts), log([prose(at + 1, 60) + texts[at] for at in range(SIZE)]))

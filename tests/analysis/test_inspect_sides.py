@@ -71,6 +71,31 @@ def test_a_job_keeps_the_reducer_of_its_log(log, cluster, client, name, tmp_path
         compare(job, read_files(log()))
 
 
+def test_logs_that_are_stored_as_jobs_pair_by_what_they_ask(log, cluster, client, name, tmp_path):
+    def submit(id, path):
+        (spec := tmp_path / "spec").write_text(run("pool", path, "--print-spec")[1])
+        assert run("submit", id, "--spec", spec, "--deadline-s", 600, env=cluster.env())[0] == 0
+
+    def store(id, path):
+        assert run("report", path, "--job", id, env=cluster.env())[0] == 0
+        client.job(id).result(timeout=60)
+        return client.evaluations([id])[0]
+
+    first, shuffled, others = (log(questions=some) for some in (range(10), range(9, -1, -1), range(10, 20)))
+    submit(name, first)
+    for path in shuffled, others:
+        code, _, error = run("report", path, "--job", name, env=cluster.env())
+        assert code and "other questions" in error
+    stored = store(name, log(prompt="Think first, and then answer this "))
+    submit(f"{name}-shuffled", shuffled)
+    for other in store(f"{name}-shuffled", shuffled), read_files(shuffled):
+        found = compare(stored, other)
+        assert (found.pairs, found.changed) == (10, [])
+    submit(f"{name}-others", others)
+    with pytest.raises(Conflict, match="different tasks"):
+        compare(stored, store(f"{name}-others", others))
+
+
 def test_samples_with_no_ids_pair_by_what_they_ask(log):
     first = read_files(log())
     for other in log(questions=range(9, -1, -1)), log(name="renamed"):

@@ -4,6 +4,8 @@ A log has each task's text. A job's `params` have a few hashes of its first task
 one byte for each task, or for evenly spaced ones.
 """
 
+import math
+import os
 import re
 import struct
 import zlib
@@ -43,18 +45,23 @@ class _Param(msgspec.Struct, omit_defaults=True):
     has_own_ids: bool
     marks: bytes = b""  # of every `stride`th shard, if `first` does not have all
     stride: int = 1  # a power of 2, so that jobs of any two sizes have marks in common
+    may_vary: bool = False  # another job may have other keys for the same samples, as by their metadata
+    is_of_log: bool = False  # the spec was printed from one, and has no `samples`
 
 
 class Asked(NamedTuple):
     """The first two fields are by shard."""
 
     keys: Ints  # of the whole text, or 0
-    texts: Sequence[str | Words]
+    texts: Sequence[str | Words]  # "" if it is not known
     fingerprint: str = ""  # of all of a job's samples, as "SHARDS:HASH"
     suites: tuple[str, ...] = ()  # within which a job's harness counted them
     digest: int = 0  # as in `_Param`, like the next
     has_own_ids: bool = False  # they are numbers, but not the harness's count
     marks: Mapping[int, int] = {}  # a job's, by shard
+    may_vary: bool = False  # a job's, as in `_Param`, like the next
+    is_of_log: bool = False
+    counted_to: float = 0  # no default id is higher. A run may have only some of them
 
     def is_surely(self, other: "Asked") -> bool:
         """Whether two jobs show that each of their shards asked the same."""
@@ -64,17 +71,25 @@ class Asked(NamedTuple):
 
     @property
     def rests_on_metadata(self) -> bool:
-        return any(isinstance(text, str) and BEFORE_METADATA in text for text in _some(self.texts))
+        """That may differ from run to run, so unlike keys show nothing."""
+        texts = _some(self.texts)
+        return self.may_vary or any(isinstance(text, str) and BEFORE_METADATA in text for text in texts)
 
-    def described(self, suites: tuple[str, ...], has_own_ids: bool) -> object:
+    @property
+    def known(self) -> int:
+        """How many shards' keys are of what they asked."""
+        return sum(text != "" for text in self.texts)
+
+    def described(self, suites: tuple[str, ...], has_own_ids: bool, *, is_log: bool = False) -> object:
         """For a job's `params`. The least hashes of two texts' words agree as often as their words do."""
-        words = _OwnWords(self.texts)
-        keys = self.keys.tolist() if 2 * len(set(self.texts)) > len(self.texts) else []
+        words, keys = _OwnWords(self.texts), self.keys.tolist() if len(set(self.texts)) > 1 else []
         parts = [
             _DESCRIPTION.pack(key.to_bytes(6), *words.least(at))
             for at, key in enumerate(keys[:MAX_DESCRIBED])
         ]
-        param = _Param(suites, b"".join(parts), key_of(str(keys)) >> KEY_SHIFT if keys else 0, has_own_ids)
+        digest = key_of(str(keys)) >> KEY_SHIFT if 2 * len(set(self.texts)) > len(self.texts) else 0
+        may_vary = self.rests_on_metadata or (is_log and any(map(_has_other_key_in_job, self.texts)))
+        param = _Param(suites, b"".join(parts), digest, has_own_ids, may_vary=may_vary, is_of_log=is_log)
         if len(keys) > MAX_DESCRIBED and not has_own_ids:
             param.stride = 2 ** ((len(keys) - 1) // MAX_MARKS).bit_length()
             param.marks = bytes(self.marks_at(range(0, len(keys), param.stride)).values())
@@ -90,20 +105,22 @@ class Asked(NamedTuple):
     @classmethod
     def of_job(cls, spec: Spec) -> "Asked | None":
         """A shard that is not described has a key that only a job of the same samples shares."""
-        if not (
-            isinstance(samples := param_of(spec, "samples"), str) and re.fullmatch(r"\d+:\w{16}", samples)
-        ):
-            return None
         described, param = [], _Param((), b"", 0, False)
         with suppress(ValueError, struct.error):  # 0.13 has none, and `params` are the user's
             param = msgspec.convert(param_of(spec, PARAM), _Param)
             described = list(_DESCRIPTION.iter_unpack(param.first))
-        keys = (key_of(samples) >> KEY_SHIFT) + np.arange(spec.shards)
-        texts: list[Words] = [Words()] * spec.shards
+        if param.is_of_log:
+            samples: object = f"{spec.shards} in a log:{param.digest}"
+        elif not re.fullmatch(r"\d+:\w{16}", str(samples := param_of(spec, "samples"))):
+            return None
+        keys = (key_of(str(samples)) >> KEY_SHIFT) + np.arange(spec.shards)
+        texts: list[str | Words] = [""] * spec.shards
         for shard, (key, *words) in enumerate(described[: spec.shards]):
             keys[shard], texts[shard] = int.from_bytes(key), Words(words) - {0}
         marks = {at * param.stride: mark for at, mark in enumerate(param.marks)}
-        return cls(keys, texts, samples, param.suites, param.digest, param.has_own_ids, marks)
+        found = cls(keys, texts, str(samples), param.suites, param.digest, param.has_own_ids, marks)
+        counted_to = math.inf if described and not param.has_own_ids else 0
+        return found._replace(may_vary=param.may_vary, is_of_log=param.is_of_log, counted_to=counted_to)
 
 
 def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
@@ -112,10 +129,15 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
         return False
     at = at[0][order := at[0].argsort()], at[1][order]
     i, j = (one[a.keys[at[0]] != b.keys[at[1]]].tolist() for one in at)
-    changed = _some([(x, y) for x, y in zip(i, j, strict=True) if a.texts[x] and b.texts[y]])
+    differing = [(x, y) for x, y in zip(i, j, strict=True) if "" not in (a.texts[x], b.texts[y])]
+    changed = _some([(x, y) for x, y in differing if a.texts[x] and b.texts[y]])
     if _marks_differ(a, b, at, is_reworded=bool(changed)):
         return True
     first, second = _OwnWords(a.texts), _OwnWords(b.texts)
+    read = _some(differing)
+    wordless = [_may_ask_the_same(a, b, x, y) for x, y in read if not (first.of(x) and second.of(y))]
+    if 2 * len(wordless) > len(read) and _most_unlike_in_a_row(wordless) >= UNLIKE_TEXTS:
+        return True
     if words := [pair for x, y in changed if all(pair := (first.of(x), second.of(y)))]:
         return _are_unlike(words)
     if a.fingerprint and b.fingerprint:
@@ -125,6 +147,36 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
     return not (a.fingerprint or b.fingerprint) and any(
         _media_of(a.texts[x]) != _media_of(b.texts[y]) for x, y in changed
     )
+
+
+def _may_ask_the_same(a: Asked, b: Asked, x: int, y: int) -> bool:
+    """Of two shards with unlike keys, whose words show nothing, as where all come from a small set."""
+    texts = [text for text in (a.texts[x], b.texts[y]) if isinstance(text, str) and text]
+    if len(texts) == 2:
+        return _core(a.texts, x) in _bare(texts[1]) or _core(b.texts, y) in _bare(texts[0])
+    on_metadata = a.may_vary or b.may_vary or any(BEFORE_METADATA in text for text in texts)
+    return on_metadata or any(map(_has_other_key_in_job, texts))
+
+
+def _has_other_key_in_job(text: str | Words) -> bool:
+    """A log may cut a long text, and hashes pictures in its own way."""
+    return isinstance(text, str) and (len(text) >= _SHORTEST_CUT or bool(_media_of(text)))
+
+
+def _core(texts: Sequence[str | Words], at: int) -> str:
+    """A text, less the prompt at either end that it shares with a neighbour."""
+    own, others = _bare(texts[at]), [_bare(texts[one]) for one in (at - 1, at + 1) if 0 <= one < len(texts)]
+    start = max((_shared_start(own, one) for one in others), default=0)
+    end = max((_shared_start(own[::-1], one[::-1]) for one in others), default=0)
+    return own[start : len(own) - end]
+
+
+def _shared_start(a: str, b: str) -> int:
+    return len(os.path.commonprefix([a, b]))  # noqa: RUF071 - these are no paths
+
+
+def _bare(text: str | Words) -> str:
+    return "".join(text.partition(BEFORE_MEDIA)[0].casefold().split()) if isinstance(text, str) else ""
 
 
 def _are_unlike(words: list[tuple[Words, Words]]) -> bool:
@@ -148,10 +200,22 @@ def _marks_differ(a: Asked, b: Asked, at: tuple[Ints, Ints], *, is_reworded: boo
         if (x in a.marks or y in b.marks) and a.keys[x] and b.keys[y]
     ]
     first, second = a.marks_at(x for x, _ in pairs), b.marks_at(y for _, y in pairs)
-    apart = [divmod(first[x] ^ second[y], _HALF) for x, y in pairs if x in first and y in second]
+    pairs = [(x, y) for x, y in pairs if x in first and y in second]
+    apart = [divmod(first[x] ^ second[y], _HALF) for x, y in pairs]
     if is_reworded:
         return _most_unlike_in_a_row([not of_word for _, of_word in apart]) >= UNLIKE_MARKS
-    return any(map(all, apart))  # a log may have only the start of a long text
+    if any(map(all, apart)):  # a log may have only the start of a long text
+        return True
+    # With no word of their own, later keys still show it. Metadata does only if the first ones agree.
+    if any(a.keys[x] != b.keys[y] for x, y in pairs[:ROW]):
+        return False
+    are_alike = [
+        first[x] == second[y]
+        or bool((first[x] | second[y]) % _HALF)
+        or any(map(_has_other_key_in_job, (a.texts[x], b.texts[y])))
+        for x, y in pairs
+    ]
+    return _most_unlike_in_a_row(are_alike) >= UNLIKE_MARKS
 
 
 def _most_unlike_in_a_row(are_alike: list[bool]) -> int:

@@ -133,13 +133,14 @@ def match(a: Tasks, b: Tasks) -> Match:
 
 def are_other_suites(a: Tasks, b: Tasks) -> bool:
     are_apart = a.suites and b.suites and a.suites.isdisjoint(b.suites)
-    return bool(are_apart) and _counts_its_tasks(a.spec) and _counts_its_tasks(b.spec)
+    return bool(are_apart) and _counts_its_tasks(a) and _counts_its_tasks(b)
 
 
-def _counts_its_tasks(spec: Spec) -> bool:
-    """A count starts low. Numbers that are all large are a dataset's own ids, which two suites may share."""
-    ids = (name.rpartition("/")[2] for name in spec.shard_names or ["0"])
-    return any(id.isdecimal() and int(id) <= spec.shards for id in ids)
+def _counts_its_tasks(one: Tasks) -> bool:
+    """Numbers that are all past the dataset's size are its own ids, which two suites may share."""
+    ids = (name.rpartition("/")[2] for name in one.spec.shard_names or ["0"])
+    numbers, size = [int(id) for id in ids if id.isdecimal()], one.asked.counted_to if one.asked else 0
+    return bool(numbers) and (min(numbers) <= one.spec.shards or max(numbers) <= size)
 
 
 def _keys_of_lists(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
@@ -189,10 +190,11 @@ def _keys_past_names(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
         if are_other_suites(a, b):
             return inputs
         if (names := _keys_of_ids(a, b)) is not None:
-            is_chance = a.asked.rests_on_metadata and 2 * len(i) <= min(a.spec.shards, b.spec.shards)
+            on_metadata = a.asked.rests_on_metadata or b.asked.rests_on_metadata
+            is_chance = on_metadata and 2 * len(i) <= min(a.asked.known, b.asked.known)
             if ((names[0][i] ^ names[1][j]) >> SCOPE_BITS).any() and not is_chance:
                 return inputs
-            are_counted = _counts_its_tasks(a.spec) and _counts_its_tasks(b.spec)
+            are_counted = _counts_its_tasks(a) and _counts_its_tasks(b)
             if are_counted and are_other_questions(a.asked, b.asked, _matched("sample", names).at):
                 return inputs
     if are_other_suites(a, b):

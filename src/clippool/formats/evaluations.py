@@ -1,7 +1,6 @@
 """A team's files as evaluations, which `analysis` takes as it does a cluster's jobs."""
 
 import os
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -11,10 +10,10 @@ import msgspec
 import numpy as np
 
 from clippool import formats
-from clippool.analysis.asked import KEY_SHIFT, Asked
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
 from clippool.formats.readers import lm_eval
 from clippool.formats.running.fitting import numbered_suites
+from clippool.formats.running.questions import asked_in
 from clippool.formats.running.reports import FileReports
 from clippool.formats.table import distinct
 from clippool.model.errors import Invalid
@@ -58,21 +57,6 @@ def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Eval
         with suppress(Invalid):  # only a figure that needs the epochs is then refused
             found.epochs = evaluation_of(formats.build(own.table.read_epochs(), rules), name, rules)
     return found
-
-
-def asked_in(reports: FileReports, by_row: list[str]) -> Asked:
-    """Tasks that ask the same are told apart by their suites, or else by their names."""
-    own, keys = reports.rollouts, np.zeros(reports.shards, np.uint64)
-    asked = dict(
-        zip(own.shard.tolist(), zip(by_row, own.scope.at(np.arange(len(by_row))), strict=True), strict=True)
-    )
-    in_all, in_suite = Counter(text for text, _ in asked.values()), Counter(asked.values())
-    for shard, (text, suite) in asked.items():
-        if text and shard >= 0:
-            name = reports.names[shard] if reports.names and in_suite[text, suite] > 1 else ""
-            keys[shard] = key_of(ascii((text, suite * (in_all[text] > in_suite[text, suite]), name)))
-    texts = [asked.get(shard, ("",))[0] for shard in range(reports.shards)]
-    return Asked((keys >> KEY_SHIFT).astype(np.int64), texts)
 
 
 def read_files(

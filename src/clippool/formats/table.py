@@ -68,6 +68,7 @@ class Table:
     notes_on_rows: Callable[["Table"], list[str]] | None = None  # of those that are selected in the end
     read_epochs: Callable[[], "Table"] | None = None  # if its rows are reduced ones
     read_inputs: Callable[[], list[str]] | None = None  # what each row's task asked, or ""
+    dataset_size: int = 0  # the largest of its tasks', of which it may have only a part
     _labels: dict[Headings, Labels] = field(default_factory=dict, init=False)
 
     def __len__(self) -> int:

@@ -296,7 +296,7 @@ def telling_inputs(log: Log) -> dict[str, str]:
     inputs = _listed_inputs(log)
     if len(set(inputs.values())) < len(inputs) and need_more_than_inputs(inputs := _inputs(log)):
         whole = log.get(WHOLE_INPUTS)
-        for text_of in question_text, _with_metadata:
+        for text_of in question_text, with_metadata:
             inputs = {str(entry["id"]): text_of(entry) for entry in log["samples"]}
             inputs |= whole(text_of) if callable(whole) else {}
             if not need_more_than_inputs(inputs):
@@ -304,11 +304,11 @@ def telling_inputs(log: Log) -> dict[str, str]:
     return inputs
 
 
-def _with_metadata(sample: dict[str, Any]) -> str:
+def with_metadata(sample: dict[str, Any], media: object = None) -> str:
     """A template may make the whole prompt from it."""
     given = {key: value for key, value in (sample.get("metadata") or {}).items() if key != "clippool"}
-    text, _, media = question_text(sample).partition(BEFORE_MEDIA)
-    return f"{text}{BEFORE_MEDIA}{media}{BEFORE_METADATA}{key_of(ascii(sorted(given.items())))}"
+    text, _, held = question_text(sample, media).partition(BEFORE_MEDIA)
+    return f"{text}{BEFORE_MEDIA}{held}{BEFORE_METADATA}{key_of(ascii(sorted(given.items())))}"
 
 
 def need_more_than_inputs(inputs: dict[str, str]) -> bool:

@@ -15,6 +15,7 @@ from clippool.formats.cells.numbering import group_name
 from clippool.formats.plan import Plan
 from clippool.formats.readers.sources import Source
 from clippool.formats.rules import Rules
+from clippool.formats.running import questions
 from clippool.formats.running.reports import FileReports
 from clippool.formats.table import PLAIN, Floats, Ints, listed, plain, shown
 from clippool.model import limits
@@ -120,6 +121,7 @@ def fields_for_parts(
         params.files_with_reruns = tuple(sorted({one.fingerprint() for one in sources})[:_MAX_TOGETHER])
     params.suites_in_files = numbered_suites(reports)
     fields: dict[str, Any] = {"params": msgspec.json.decode(to_json(params))}
+    fields["params"] |= questions.params_for(reports, params.suites_in_files)
     if len(reducers := set(reports.rollouts.table.reducers.values())) == 1 and MEAN not in reducers:
         fields["params"]["reducer"] = reducers.pop()
     mentioned = int(reports.rollouts.shard.max()) + 1
@@ -204,6 +206,11 @@ def fit(
         raise Invalid(
             f"the log is of task {shown(min(others))}, and the job's spec of "
             f"{listed(params.suites_in_files)}. If it was only renamed, give all of it with --first-shard 0"
+        )
+    if first_shard is None and questions.asks_others(reports, spec):
+        raise Invalid(
+            "the log has other questions under its ids than the job's spec, as after a shuffle of samples "
+            f"with no ids; {_ADVICE}. If they are the same, give all of it with --first-shard 0"
         )
     _check_groups(reports, spec, shards)
     if len(names := names_in_job(reports.metrics, spec)) == 1 and not _in_job(reports.metrics[0], names):

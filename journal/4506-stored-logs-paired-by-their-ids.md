@@ -1,0 +1,13 @@
+# Logs that were stored as jobs paired by their default ids
+
+**Found** by an independent test of the clients, run by a model: `clients-reported-logs-mispair`.
+
+**How it showed.** Two logs of a shuffled dataset were sent to jobs with `pool --print-spec` and `report`. `regressed` listed 10 of 40 unchanged tasks.
+
+**Cause.** Only the connector put its questions' hashes in a job's `params`.
+
+**Fix.** A printed spec has them too. Since one spec may serve several logs, `report` refuses a log that has other questions under those ids.
+
+**Not chosen.** Keying each report by its question: a reworded prompt would then pair with nothing.
+
+**Test.** `test_logs_that_are_stored_as_jobs_pair_by_what_they_ask`, in `tests/analysis/test_inspect_sides.py`.
