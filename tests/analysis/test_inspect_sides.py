@@ -1,6 +1,7 @@
 """Questions about logs that the real Inspect AI writes here."""
 
 import shutil
+from itertools import product
 
 import inspect_ai
 import numpy as np
@@ -187,6 +188,16 @@ def test_a_question_that_was_dropped_past_the_described_ones_is_noticed(job, mon
                 compare(*sides)
 
 
+def test_a_subset_of_default_ids_pairs_no_other_questions(job):
+    subset = {"sample_id": list(range(20, 28))}
+    first = job(range(30), **subset)
+    for a, b in product(first, job(range(30), "Think first, and then answer this ", **subset)):
+        assert compare(a, b).pairs == 8
+    for a, b in product(first, job(range(30, 60), **subset)):
+        with pytest.raises(Conflict, match="different tasks"):
+            compare(a, b)
+
+
 def test_jobs_pair_despite_a_mended_target_or_under_their_own_numbers(job):
     mended = [Sample(f"question {at}", target=["yes", "yeah"][: 1 + (at == 20)]) for at in range(30)]
     assert compare(job(range(30))[0], job(samples=mended)[0]).pairs == 30
@@ -237,6 +248,21 @@ def test_logs_whose_samples_differ_only_in_metadata_pair_by_it_unless_a_solver_w
     noted = log_of(range(10), range(10)), log_of(range(10), range(8, 18))
     for found in compare(*shuffled), compare(*noted):
         assert (found.pairs, found.changed) == (10, [])
+
+
+def test_jobs_whose_samples_differ_only_in_metadata_pair_by_it_unless_it_varies(job):
+    def run_task(order, **more):
+        targets = "maybe", "yes"
+        return job(
+            samples=[Sample("question 2", target=targets[n % 2], metadata={"n": n} | more) for n in order]
+        )
+
+    first = run_task(range(10))
+    for order, more in (range(1, 10), {}), (range(9), {"folder": "other"}):
+        for a, b in product(first, run_task(order, **more)):
+            found = compare(a, b)
+            assert (found.pairs, found.changed) == (9, [])
+            assert not regressed(a, b).to_pandas().regressed.any() and found.difference == 0
 
 
 def test_a_failed_log_is_reduced_to_pass_k(log):

@@ -15,12 +15,18 @@ from inspect_ai.solver import chain
 
 from clippool.analysis.asked import PARAM as QUESTIONS
 from clippool.formats import Rules, build
-from clippool.formats.evaluations import asked_in
 from clippool.formats.readers import inspect_log
 from clippool.formats.readers.inspect_metrics import Log, declared_scores, reducers_of
 from clippool.formats.readers.inspect_scores import Scores
-from clippool.formats.readers.inspect_tasks import input_text, need_more_than_inputs, question_text
+from clippool.formats.readers.inspect_tasks import (
+    DATASET_SIZE,
+    input_text,
+    need_more_than_inputs,
+    question_text,
+    with_metadata,
+)
 from clippool.formats.running.fitting import numbered_suites
+from clippool.formats.running.questions import asked_in
 from clippool.inspect import fingerprint
 from clippool.inspect.epochs import Epoch, Run, reduced, with_scores
 from clippool.model.errors import Conflict, Invalid
@@ -142,9 +148,13 @@ class Plan:
         dumps = {id: one.model_dump(include={"input", "choices"}) for id, one in self.samples.items()}
         texts = {id: input_text(one["input"]) for id, one in dumps.items()}
         if need_more_than_inputs(texts):
-            texts = {
-                id: question_text(dumps[id], fingerprint.media_of(one)) for id, one in self.samples.items()
-            }
+            media = {id: fingerprint.media_of(one) for id, one in self.samples.items()}
+            texts = {id: question_text(one, media[id]) for id, one in dumps.items()}
+        if need_more_than_inputs(texts):
+            for id, one in self.samples.items():
+                dumps[id] |= one.model_dump(mode="json", include={"metadata"}, fallback=lambda _: None)
+            fuller = {id: with_metadata(one, media[id]) for id, one in dumps.items()}
+            texts = max(texts, fuller, key=lambda some: len(set(some.values())))
         asked = asked_in(self.reports, [texts[id] for id in self.reports.rollouts.table.columns["id"]])
         return {QUESTIONS: asked.described(numbered_suites(self.reports), self._has_own_ids)}
 
@@ -207,6 +217,7 @@ class Plan:
     def with_only(self, task: inspect_ai.Task, ids: Iterable[str]) -> inspect_ai.Task:
         """A copy with these samples, to run with `NO_SELECTION`. Inspect reads `sample_id` as a pattern."""
         task = copy.copy(task)
+        task.metadata = (task.metadata or {}) | {DATASET_SIZE: len(task.dataset)}
         task.dataset = MemoryDataset(
             [self.samples[id] for id in ids], task.dataset.name, task.dataset.location
         )

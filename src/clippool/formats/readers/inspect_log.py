@@ -109,8 +109,7 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
     if set(table.reducers.values()) != {MEAN}:
         table.read_epochs = partial(read, logs, replace(rules, filter_name=MEAN))
     table.read_inputs = partial(_inputs_of, [sample for sample, _ in runs], kept)
-    sizes = ((log["eval"].get("dataset") or {}).get("samples") for log in kept.values())
-    table.dataset_size = max((size for size in sizes if isinstance(size, int)), default=0)
+    table.dataset_size = max(map(inspect_tasks.dataset_size, kept.values()))
     table.has_reruns = len(samples) < count or len(kept) < len(logs)
     equal_groups = _add_ids(table, runs, rules, tasks, metrics[0][1])
     roles = {"shard": "sample", "rollout": "epoch", "attempt": "retried", "suite": "task", "group": "group"}

@@ -18,6 +18,7 @@ from clippool.model.samples import BEFORE_MEDIA, BEFORE_METADATA, short_name
 from clippool.model.spec import key_of
 
 WHOLE_INPUTS = "whole_inputs"  # in an archive's log, a function that reads each sample's whole text
+DATASET_SIZE = "clippool_dataset_size"  # in the metadata of a job's log, whose dataset has only what it ran
 STAMP = "clippool"  # the key of the metadata in which a job marks its logs and their samples
 _LIMITS = ("message_limit", "token_limit", "turn_limit", "time_limit", "working_limit", "cost_limit")
 _MAX_TRIED_NAMES = 4096
@@ -216,6 +217,13 @@ def jobs_of(log: Log) -> list[str]:
     """The job that this log's job carries on, and then its own. It has only the epochs that they lacked."""
     stamp = (log["eval"].get("metadata") or {}).get(STAMP)
     return [str(stamp[key]) for key in ("from_job", "job") if type(stamp) is dict and stamp.get(key)]
+
+
+def dataset_size(log: Log) -> int:
+    """Of all its task's samples, or 0 if it does not say."""
+    header = log["eval"]
+    size = (header.get("metadata") or {}).get(DATASET_SIZE) or (header.get("dataset") or {}).get("samples")
+    return size if isinstance(size, int) else 0
 
 
 def _carries_on(run: Run, earlier: list[Run]) -> bool:
