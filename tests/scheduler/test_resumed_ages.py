@@ -74,3 +74,16 @@ def test_a_hung_draw_keeps_its_stand_ins_score():
     job = resume(fleet.run(until=8), old, from_job=old.id)
     assert fleet.run() and losses_of(job) == {"retried": 3}
     assert result_of(job).estimate == pytest.approx(0.5) and result_of(job).unknown_draws == 3
+
+
+@pytest.mark.parametrize("top_ups", [0, 1])
+@pytest.mark.parametrize("is_saved_singly", [True, False])
+def test_a_seeded_job_lists_the_draws_that_a_top_up_runs_on_other_seeds(top_ups, is_saved_singly):
+    fleet = AgentFleet([2] * 3, "rollout", lambda *_: (1.0, 10))
+    old = fleet.submit(shards=6, rollouts_per_shard=2, seeded=True, redundancy="none")
+    old.takes_rollouts = is_saved_singly
+    spec = {"rollouts_per_shard": 2 + top_ups, "top_ups": top_ups, "seeded": True}
+    job = resume(fleet.run(until=15), old, from_job=old.id, **spec)
+    cut = {shard for shard, _ in fleet.first_draws[old.id]} - old.reports.keys()
+    assert fleet.run() and job.closed_at and len(cut) > 3
+    assert {shard for shard, one in job.reports.items() if one.source.lost} == (cut if top_ups else set())

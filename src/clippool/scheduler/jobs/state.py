@@ -262,7 +262,7 @@ class JobState:
 
     def save_losses(self, shard: OpenShard, lost: Sequence[LostDraw]) -> None:
         """The job may close with only some of this shard's scores, and must then allow for these draws."""
-        if not shard.counted or self.seeding.holds:
+        if not shard.counted or self.seeding.waives(shard):
             return
         by_rollout = defaultdict[int, list[LostDraw]](list)
         for loss in self.standing(lost):
@@ -308,7 +308,7 @@ class JobState:
         shard.uncounted.discard(rollout.rollout)
         self.outbox.checkpoints.note_counted(shard)
         self.closing.lengths.note(shard.index, rollout.rollout, rollout.seconds)
-        if rollout.lost and self.seeding.holds:
+        if rollout.lost and self.seeding.waives(shard):
             self.waived[shard.index], rollout = shard, replace(rollout, lost=(), dealt_to=None)
         self.outbox.unsaved_rollouts.setdefault(shard.index, {})[rollout.rollout] = rollout
 
@@ -348,7 +348,7 @@ class JobState:
         self.reported_losses.pop(shard.index, None)
         if lost := folded.provenance.lost:
             self.reported_losses[shard.index] = lost
-            if self.seeding.holds:
+            if self.seeding.waives(shard):
                 self.waived[shard.index] = shard
                 folded = shard.fold(self.metrics, self.slowness, None)
         if shard.whole or shard.uncounted or shard.size != shard.most or not self.shards.saves_singly:

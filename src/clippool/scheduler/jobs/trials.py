@@ -49,6 +49,12 @@ class Seeding:
         """A job that adds rollouts has other seeds than those with which its saved ones may have run."""
         return not (self._has_new_seeds and earlier.attempt.is_recalled)
 
+    def waives(self, shard: OpenShard) -> bool:
+        """Whether its reruns are as good as its lost draws. An earlier job's may have had other seeds."""
+        if not (self.holds and self._has_new_seeds):
+            return self.holds
+        return not (shard.carried or any(each.lost for each in shard.recalled))
+
     def plan_check(self, shard: OpenShard, values: Sequence[float]) -> None:
         if not self.holds or self._unplanned <= 0 or self.allows_races or shard.given_up:
             return
