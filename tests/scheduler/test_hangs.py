@@ -127,6 +127,7 @@ def test_at_the_deadline_shards_report_the_scores_that_they_have():
         [8] * 3, "rollout", lambda _, given, at: (1.0, 999 if at == 9 and given.shard % 2 else 1)
     )
     job = fleet.submit(shards=10, rollouts_per_shard=10, deadline_s=50, min_coverage=0.9)
+    job.takes_rollouts = False
     assert fleet.run(until=50) and job.closed_at and sum(each.unscored for each in job.reports.values()) == 5
 
 

@@ -419,8 +419,12 @@ class Timer:
         )
 
     def _report_short(self, some: Sequence[OpenShard]) -> None:
+        """A shard whose scores are all saved stays open, so that a `from_job` would run the rest."""
         shards = self._job.shards
         for shard in (each for each in some if shards.open.get(each.index) is each):
+            if not (shard.uncounted or shard.whole):
+                self._save_running_as_lost([shard])
+                continue
             for attempt in list(shard.live):
                 shards.stop(attempt, "overdue", self._now)
             shard.given_up.update(range(shard.size))
