@@ -1,4 +1,5 @@
 import asyncio
+import gc
 import os
 import shutil
 import uuid
@@ -49,6 +50,18 @@ def spools(tmp_path_factory):
     with TemporaryDirectory(dir=tmp_path_factory.getbasetemp(), ignore_cleanup_errors=True) as folder:
         os.environ["CLIPPOOL_SPOOLS"] = folder
         yield Path(folder)
+
+
+def pytest_collection_finish():
+    """Or each full collection of garbage would stop some test for half a second, past its time-outs."""
+    gc.collect()
+    gc.freeze()
+
+
+@pytest.fixture
+def caplog(caplog):
+    gc.collect()  # what earlier tests have left may log as it goes
+    return caplog
 
 
 def pytest_sessionfinish():
