@@ -288,6 +288,37 @@ def test_a_restart_gives_the_same_table_after_a_report_has_given_way(then, is_lo
     run(story)
 
 
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_rival_that_the_job_needs_outlasts_the_report_that_gives_way(order, is_cut_off):
+    """The rerun covers the shard as well as the first attempt does, and less well than the second."""
+
+    async def story(world):
+        team = await Team(world).submit(shards=3, min_coverage=1, close="hold")
+        await team.report([0], worker="liar")
+        await team.report([2], worker="other")
+        await team.call("redo", [], ["liar", "other"])
+        await asyncio.sleep(1)
+        world.cuts.update(links_of(world, "n2") * is_cut_off)
+        rows = packed().pack(key_of("job"), 1, 1, 0, 0, 0, 0.5, math.inf, 4)
+        sends = (
+            lambda via: whole_report(via, [1], 2, 2),
+            lambda via: via.ask(lambda reducer: reducer.ingest.save("other", rows, ())),
+            lambda via: rerun(via, 1, [1, 1, None, None]),
+        )
+        for at in order:
+            await sends[at](team)
+        for at in reversed(order) if is_cut_off else ():
+            await sends[at](Team(world, via="n2/0"))
+        await team.send(pairs([0, 2]), worker="sound", generation=1)
+        world.cuts.clear()
+        await asyncio.sleep(10)
+        assert all(job.table.seen()[1] for job in team.replicas())
+        assert (await workers_at_close(team))[0] == "other"
+
+    run(story)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_it_comes_back_if_a_redo_that_never_saw_it_give_way_voids_those_rollouts(restarts):
     """Only n1 has the last rollout. Were it to forget the report, a quorum with it could close without it."""

@@ -607,7 +607,10 @@ class Table:
         beaten = whole["shard"][self._are_beaten(whole, is_strict)]
         if is_strict:
             self._beaten.update(zip(beaten.tolist(), self._held().take(beaten).tolist(), strict=True))
-        self._empty(beaten)
+        if len(rivals := self._empty(beaten)) and is_strict:  # one with more scores may not give way
+            rivals = rivals[~self._are_beaten(rivals.view(self.tables.cell_dtype)["row"], True)]
+            if len(rivals):
+                self._merge(rivals, self.changed_at)
 
     def _review_beaten(self, shards: list[int]) -> None:
         """What is kept aside must follow from the table's rows, or a copy of it would count other reports."""
