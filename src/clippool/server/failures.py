@@ -1,14 +1,17 @@
 """The route that records why an attempt gave no report."""
 
 import asyncio
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Forbidden, Unavailable
+from clippool.model.errors import Expired, Forbidden, Unavailable
 from clippool.model.grants import why_ended
-from clippool.model.job import Failure, Job
+from clippool.model.job import Failure
+from clippool.model.provenance import Provenance
 from clippool.model.report import Refusal
+from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import FailedAttempt, Noted
@@ -45,19 +48,32 @@ async def fail(reducer: Reducer, request: Request) -> Response:
     if not isinstance(found, Closed):
         then = await jobs.generation_at(job_id, one.at_ms) if found and one.dry_run and one.at_ms else 0
         return Response(to_json(Noted(found, generation_then=then)), 202)
-    if is_late := not one.dry_run and not _allows_for(found, await jobs.decoded(found), one.shard):
+    if is_late := not one.dry_run and not await _allows_for(reducer, found, one.shard):
         await request.presence.confirm()
         await _keep_late(reducer, found, one.shard)
     return Response(to_json(Noted(late=is_late)), 202)
 
 
-def _allows_for(closed: Closed, job: Job, shard: int) -> bool:
+async def _allows_for(reducer: Reducer, closed: Closed, shard: int) -> bool:
     """Whether the job would have closed just so, had it known that this shard failed."""
+    job = await reducer.jobs.decoded(closed)
     if closed.failed is None or have_failed(closed.failed, job.spec.shards)[shard]:
         return True
     if not (result := job.result) or shard not in result.counted or shard in result.short:
         return False
-    return job.spec.seeded or shard in result.flags.get("redrawn", ())
+    if job.spec.seeded:
+        return True
+    return shard in result.flags.get("redrawn", ()) and not await _has_untold(reducer, closed, shard)
+
+
+async def _has_untold(reducer: Reducer, closed: Closed, shard: int) -> bool:
+    """Whether some single rollouts of a redrawn shard counted as first draws, though they did not say so."""
+    with suppress(Expired):  # no `from_job` could use the failure
+        if Layout.of(closed.spec).per_shard:
+            own = await reducer.rollouts.reports_with(closed, shard)
+            sources = map(own.names.get, own.array["worker"].tolist())
+            return any(isinstance(one, Provenance) and one.untold for one in sources)
+    return False
 
 
 async def _keep_late(reducer: Reducer, closed: Closed, shard: int) -> None:
