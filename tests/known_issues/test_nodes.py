@@ -1,4 +1,4 @@
-"""Open stalls of the ledger and on Kubernetes. No controller runs, so the chart is held to its rules."""
+"""Open bugs of nodes and the ledger. No Kubernetes runs, so the chart is held to its rules."""
 
 import pytest
 
@@ -7,8 +7,20 @@ from clippool.node.guard import MemberReport, Roster, Wait, decide
 from tests.deploy.test_chart import HELM, render
 from tests.known_issues.test_bounds import known
 from tests.node.test_seats import NODES, seen_in, until_it_waits
+from tests.reducer.staging import run
+from tests.reducer.test_rejoin import find_a_disk_after_accepting_its_loss, results_of
 
 needs_helm = pytest.mark.skipif(not HELM, reason="helm is neither on PATH nor in build/helm/bin")
+
+
+@pytest.mark.slow
+@known("replicas compare only which results they have, and none is ever replaced")
+def test_nodes_agree_on_a_result_beside_a_disk_that_is_found_after_its_loss_was_accepted():
+    async def scenario(world):
+        await find_a_disk_after_accepting_its_loss(world)
+        assert len({closed.body for closed in results_of(world, "twice")}) == 1
+
+    run(scenario)
 
 
 @known("two dead members of five keep their seats, and may have entries that only they and this one got")

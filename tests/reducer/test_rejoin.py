@@ -157,6 +157,46 @@ def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
     run(scenario)
 
 
+async def find_a_disk_after_accepting_its_loss(world):
+    """Only that disk has the job "lost". It also has a result of "twice", which has since closed again."""
+    await submit(world, "twice")
+    await asyncio.sleep(1)
+    world.shut_down(world.machines["n2"])
+    await report(world, "twice", 0)
+    await world.call(lambda reducer: reducer.jobs.cancel("twice"), "n1/0")
+    await finish(world, "lost")
+    await asyncio.sleep(2)
+    found = world.machines["n0"].disks
+    for node in "n0", "n1":
+        restart(world, node, empty=True)
+    world.boot(world.machines["n2"])
+    await asyncio.sleep(5)
+    world.change_map(PartitionMap.accept_loss)
+    await until(lambda: not world.waiting())
+    await world.call(lambda reducer: reducer.jobs.cancel("twice"), "n1/0")
+    await asyncio.sleep(2)
+    world.shut_down(world.machines["n0"])
+    world.machines["n0"].disks = found
+    world.boot(world.machines["n0"])
+    await asyncio.sleep(60)
+
+
+def results_of(world, job_id):
+    return [one.reducer.state.closed(key_of(job_id)) for one in world.processes.values()]
+
+
+@pytest.mark.slow
+def test_a_disk_that_is_found_after_its_loss_was_accepted_gives_back_results_and_can_then_be_emptied():
+    async def scenario(world):
+        await find_a_disk_after_accepting_its_loss(world)
+        restart(world, "n0", empty=True)
+        await until(lambda: not world.waiting())
+        for job_id in "lost", "twice":
+            assert len({closed.body for closed in results_of(world, job_id)}) == 1
+
+    run(scenario)
+
+
 @pytest.mark.slow
 def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted():
     async def scenario(world):
