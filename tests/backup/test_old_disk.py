@@ -26,10 +26,11 @@ SCHEDULED = {"task": "slow_ones:run", "shards": 10, "rollouts_per_shard": 1, "re
 
 
 @contextmanager
-def worker(site, *, is_first=False):
-    (site.dir / "slow_ones.py").write_text(TASK)
+def worker(site, *, is_first=False, modules=("slow_ones", "early_ones")):
+    for module in modules:
+        (site.dir / f"{module}.py").write_text(TASK)
     env = os.environ | site.env() | {"IS_FIRST": "1" * is_first}
-    arguments = command("worker", "--task", "slow_ones:run", "--concurrency", 40)
+    arguments = command("worker", *(f"--task={module}:run" for module in modules), "--concurrency", 40)
     with subprocess.Popen(arguments, env=env, cwd=site.dir) as process:
         try:
             yield
@@ -51,8 +52,8 @@ def recovered(tmp_path_factory):
                 client.submit(name, shards=10, **PLAN)
                 report(client, name, range(2), worker="first")
             client.submit("failed", shards=2, **PLAN)
-            client.submit("one-each", **SCHEDULED | {"shards": 2})
-            with worker(site):
+            client.submit("one-each", **SCHEDULED | {"shards": 2, "task": "early_ones:run"})
+            with worker(site, modules=["early_ones"]):  # just after its death, it may still be dealt a draw
                 client.job("one-each").result(timeout=90)
             for name in "scheduled", "scheduled-closed":
                 client.submit(name, **SCHEDULED)
