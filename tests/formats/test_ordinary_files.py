@@ -1,6 +1,7 @@
 """Files as harnesses and spreadsheets save them, which must be neither refused nor misread."""
 
 import json
+import random
 
 import numpy as np
 import pytest
@@ -188,6 +189,21 @@ def test_a_job_cuts_a_worker_that_shared_a_files_tasks_as_pool_does(cluster, cli
     result = job.result(60)
     assert (result.suspect_workers, result.estimate) == (["w0"], pytest.approx(pooled["estimate"]))
     assert run("verify", name, env=cluster.env())[0] == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_job_has_the_interval_of_its_file_where_workers_share_tasks(cluster, client, name, tmp_path, seed):
+    rng = random.Random(seed)
+    rows = [
+        f"t{task:02},{epoch},{name}{(worker := rng.randrange(5))},{int(worker and rng.random() < 0.7)}\n"
+        for task in range(30)
+        for epoch in range(2)
+    ]
+    rng.shuffle(rows)
+    (path := tmp_path / "scores.csv").write_text("task_id,epoch,worker,score\n" + "".join(rows))
+    job = client.submit(name, deadline_s=600, **as_json("pool", path, "--print-spec"))
+    assert run("report", path, "--job", name, env=cluster.env())[0] == 0
+    assert job.result(60).interval == pytest.approx(as_json("pool", path)["interval"])
 
 
 @pytest.mark.integration

@@ -75,13 +75,13 @@ def test_names_with_an_underscore_are_no_numbers(read, blank):
     assert reports.names == sorted([*names, "2_0"])
 
 
-def test_a_shard_has_a_workers_name_only_if_most_of_its_scores_are_that_ones(read):
+def test_a_shard_is_charged_to_the_worker_of_its_first_score(read):
     rows = [("a", 1, "w1", 1), ("a", 2, "w2", 0), ("b", 1, "w1", 1), ("b", 2, "w1", 1)]
     rows += [("c", 1, "w2", 1), ("c", 2, "w1", ""), ("c", 1, "w3", 1)]
     rows += [("d", 1, "w1", 1), ("d", 2, "w3", 0), ("d", 3, "w3", 0)]
     reports = read(as_csv("task_id,epoch,worker,score", rows))
     ran = [(reports.sources[at].worker, reports.sources[at].others) for at in reports.source]
-    assert ran == [("", ("w1", "w2")), ("w1", ()), ("w2", ()), ("w3", ("w1",))] and not reports.own_scores
+    assert ran == [("w1", ("w2",)), ("w1", ()), ("w2", ()), ("w1", ("w3",))] and not reports.own_scores
 
 
 def test_an_id_that_became_a_float_is_the_same(read):

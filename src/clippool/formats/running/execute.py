@@ -155,7 +155,8 @@ def _provenance(
 ) -> tuple[Ints, list[Provenance]]:
     """Each report's index into a list of who ran its rollouts, and which of them were retries.
 
-    A worker is judged by the reports in its name, so a shard has one's name only if it ran most of it.
+    As in a job, a shard of single rollouts is charged to the worker of its first. Rows that are means cannot
+    say who ran what, so their shard has a worker's name only if it ran most of it.
     """
     rows, names = counted.rows, rollouts.worker.texts
     worker, is_scored = rollouts.worker.code[rows], rollouts.values[rows, :, 2].max(axis=1) > 0
@@ -167,14 +168,18 @@ def _provenance(
     has_draws = any(map(rollouts.plan.of, DRAW_ROLES)) or has_uris(rollouts)
     for at in np.flatnonzero(is_shared | has_attempts | has_draws).tolist():
         own = slice(starts[at], ends[at])
-        ran = sorted(names[one] for one in worker[own][is_scored[own]].tolist() if names[one])
-        most = ran[len(ran) // 2] if ran and 2 * ran.count(ran[len(ran) // 2]) > len(ran) else ""
+        in_order = [names[one] for one in worker[own][is_scored[own]].tolist()]
+        ran, charged = sorted(filter(None, in_order)), ""
+        if ran and rollouts.plan.has_scores:
+            charged = in_order[0]
+        elif ran and 2 * ran.count(ran[len(ran) // 2]) > len(ran):
+            charged = ran[len(ran) // 2]
         lost = None
         if has_attempts[at]:
             retried = np.flatnonzero(is_retry[own]).tolist()
             lost = (RETRIED,) if is_retry[own].all() else tuple(LostDraw(one, "retried") for one in retried)
-        others = tuple(name for name in dict.fromkeys(ran) if name != most)
-        told = Provenance(most, others, lost=lost)
+        others = tuple(name for name in dict.fromkeys(ran) if name != charged)
+        told = Provenance(charged, others, lost=lost)
         told = with_draws(told, rollouts, rows[own], counted.losses, shards) if has_draws else told
         if is_shared[at] and rollouts.plan.has_scores:
             told = with_runners(told, rollouts, rows[own])
