@@ -1,6 +1,6 @@
 # A `from_job` did not rerun what a deadline had cut
 
-**Found** once by an independent test of the core, run by a model, which left no script. It was repeated on real nodes: four shards of eight rollouts, of which one each outlasts the deadline.
+**Found** from a lead that had no script: a `from_job` once did not rerun four rollouts. A model got that symptom on real nodes, with four shards of eight rollouts, of which one each outlasts the deadline.
 
 **How it showed.** The job was final without those four. A `from_job` with a `min_coverage` of 1 ran nothing, waited for its deadline, and was `incomplete`.
 
