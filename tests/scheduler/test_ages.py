@@ -1,6 +1,7 @@
 """A lost draw is aged only as far as it was watched, and is excused only if its worker went in a wave."""
 
 import math
+from collections import defaultdict
 from random import Random
 
 import pytest
@@ -169,6 +170,31 @@ def test_the_quiet_draws_of_a_busy_host_go_on_ageing_under_the_next(monkeypatch,
     fleet.at(7, lambda: [fleet.kill(worker) for worker in range(4)])
     ages_s = sorted(ages_of(fleet.run() and job))
     assert ages_s[-5] < 0.8 and 6 < ages_s[-4] <= ages_s[-1] < 7.1
+
+
+@pytest.mark.parametrize("wave_at", [9, 13, None])
+def test_quiet_draws_do_not_age_while_their_news_cannot_reach_their_host(monkeypatch, wave_at):
+    """It is lost from 3 s to 9 s. Each worker's draws take 3.2 s, 4 s and 20 s."""
+
+    class Lossy(SpreadFleet):
+        def delay_s(self, sender, to, letter):
+            is_lost = isinstance(letter, letters.Told) and 3 < self.now < 9
+            return [] if is_lost else super().delay_s(sender, to, letter)
+
+    be_busy(monkeypatch)
+    lengths_s = defaultdict(lambda: [20, 4, 3.2])
+    fleet = Lossy([3] * 4, lambda worker, *_: (1.0, (lengths_s[worker] or [1]).pop()))
+    job = fleet.submit(shards=12, rollouts_per_shard=1, redundancy="none")
+    fleet.scheduler.pinned[job.id] = "5"
+    if wave_at:
+        fleet.at(wave_at, lambda: [fleet.kill(worker) for worker in range(4)])
+    ages_s = ages_of(fleet.run() and job)
+    if wave_at == 9:
+        assert len(ages_s) > 8 and max(ages_s) < 4
+    else:
+        assert (
+            job.closed_at and bool(ages_s) == bool(wave_at) and all(11.5 < age_s < 13.5 for age_s in ages_s)
+        )
 
 
 def test_a_worker_that_dies_alone_with_its_host_leaves_no_lean_to_quick_outcomes():

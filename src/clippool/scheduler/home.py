@@ -38,6 +38,7 @@ class _Guest:
     pokes: list[Order] = field(default_factory=list)
     is_too_fast: bool | None = None
     number: int = 0  # of its latest request for work
+    unheard_since: dict[str, float] = field(default_factory=dict)  # as in a `Beat`
 
     def hear(self, round_trip_s: float, now: float) -> None:
         gap_s, self.heard_at = now - self.heard_at, now
@@ -152,9 +153,9 @@ class Home:
         else:
             guest = self._guests[id] = _Guest(beat)
         if now - guest.heard_at > LEASE_S or guest.beat.worker.run_id != beat.worker.run_id:
-            self._beats_at = now
+            self._beats_at, guest.unheard_since = now, {}
         guest.hear(beat.round_trip_s, now)
-        guest.beat, beat.quiet_s = beat, guest.quiet_s
+        guest.beat, beat.quiet_s, beat.unheard_since = beat, guest.quiet_s, dict(guest.unheard_since)
         return guest
 
     def _pass_on(self, call: _Call, tell: Tell | Told, ends_at: float) -> None:
@@ -197,6 +198,7 @@ class Home:
     def receive(self, letter: letters.ToHome | letters.View, now: float) -> None:
         if isinstance(letter, letters.Orders):
             if part := self._parts.pop(letter.call, None):
+                self._note_delivery(part, is_answered=True)
                 self._add_orders(part, letter.orders, now)
                 self._settle(part.call)
         elif isinstance(letter, letters.Work):
@@ -213,6 +215,16 @@ class Home:
         else:
             self._grace_s = min(letter.lease_s - LEASE_S, CALL_S)
             self._note_unusual(letter.unusual, now)
+
+    def _note_delivery(self, part: _Part, *, is_answered: bool) -> None:
+        """A host that may lack a worker's news must not take its heartbeats to mean that its draws run on."""
+        if not (part.reducer and isinstance(told := part.letter, Told) and told.clock_s):
+            return
+        guest = self._guests.get(id_of(told.worker.name, told.worker.team))
+        if guest and is_answered:
+            guest.unheard_since.pop(part.reducer, None)
+        elif guest:
+            guest.unheard_since.setdefault(part.reducer, told.clock_s)
 
     def _add_orders(self, part: _Part, orders: list[Order], now: float) -> None:
         """A call is answered as a whole. So its worker is told which jobs would hold up its others."""
@@ -291,6 +303,7 @@ class Home:
         """News that gets no order counts as saved, so the worker is told to send it again."""
         part = self._parts.pop(number)
         if isinstance(part.letter, Told):
+            self._note_delivery(part, is_answered=False)
             self._add_orders(part, [order_for(news, RESEND_S) for news in part.letter.news], now)
         elif isinstance(part.letter, LotOrder):
             self._stocks[part.letter.version, part.letter.team].add([], -math.inf)

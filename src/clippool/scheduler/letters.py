@@ -57,6 +57,7 @@ class Beat(Struct, array_like=True, gc=False):
     ago_s: float = 0
     clock_s: float = 0  # as in its latest `Tell`
     since_tell_s: float = 0  # from that to this sign of life
+    unheard_since: dict[str, float] = {}  # by host that has not answered its news: the first such `clock_s`
 
 
 class Beats(_Letter):

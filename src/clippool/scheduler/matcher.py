@@ -61,6 +61,7 @@ class _Channel:
     heard_at: float
     is_complete: bool
     has_quiet: bool
+    lag_s: float
 
 
 class Matcher:
@@ -140,6 +141,7 @@ class Matcher:
         worker.home, worker.round_trip_s, worker.quiet_s = home, beat.round_trip_s, beat.quiet_s
         if beat.clock_s and beat.clock_s != worker.clock_s:
             worker.clock_s, worker.told_at = beat.clock_s, at - beat.since_tell_s
+            worker.unheard_since = beat.unheard_since
         if beat.is_leaving:
             if worker.id in fleet.live:
                 self._matching.release(worker)
@@ -195,7 +197,9 @@ class Matcher:
         elif not channel or letter.number != channel.number + 1:
             self._post.send(host, letters.Resync(letter.number))
             return
-        self._channels[host] = _Channel(letter.number, now, letter.is_complete, letter.has_quiet)
+        self._channels[host] = _Channel(
+            letter.number, now, letter.is_complete, letter.has_quiet, letter.lag_s
+        )
         self.listings.note_lag(host, letter.lag_s)
         convicted = list[Subject]()
         for offer in letter.offers:
@@ -271,11 +275,21 @@ class Matcher:
             hosts := [name for name, one in self._channels.items() if one.has_quiet]
         ):
             self._alive_at = now + ALIVE_S
-            alive = quiet.alive(
-                (one.run, now - one.told_at, one.clock_s) for one in self.fleet.live.values() if one.running
+            self._tell_who_lives(hosts, now)
+
+    def _tell_who_lives(self, hosts: list[str], now: float) -> None:
+        """A worker's clock stands still for a host that lacks its news, unless that is only slow to read."""
+
+        def alive_for(host: str) -> letters.Alive:
+            return quiet.alive(
+                (one.run, now - one.told_at, one.unheard_since.get(host, one.clock_s)) for one in busy
             )
-            for host in hosts:
-                self._post.send(host, alive)
+
+        busy = [one for one in self.fleet.live.values() if one.running]
+        usual, lacking = alive_for(""), {host for one in busy for host in one.unheard_since}
+        for host in hosts:
+            is_cut_off = host in lacking and self._channels[host].lag_s < letters.CALL_S / 2
+            self._post.send(host, alive_for(host) if is_cut_off else usual)
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now

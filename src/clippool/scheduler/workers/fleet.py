@@ -89,6 +89,7 @@ class Worker:
     quiet_s: float = 0  # as in a `Beat`
     told_at: float = -math.inf  # when its latest `Tell` was heard of
     clock_s: float = 0  # as in that `Tell`
+    unheard_since: dict[str, float] = field(default_factory=dict)  # as in a `Beat`
     home: str = ""  # the reducer that it last called
     run: int = 0  # its `key_of_run`
     is_silent: bool = False
