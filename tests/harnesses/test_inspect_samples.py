@@ -5,11 +5,13 @@ import asyncio
 import inspect_ai
 import pytest
 from inspect_ai.dataset import Sample
-from inspect_ai.scorer import includes
+from inspect_ai.scorer import includes, model_graded_qa
 from inspect_ai.solver import prompt_template
 
 import clippool.inspect
 from clippool import Conflict, Invalid, compare
+from clippool.formats import Rules
+from clippool.inspect.plan import Plan
 from tests.harnesses.test_inspect_options import once_ready
 
 pytestmark = pytest.mark.integration
@@ -49,6 +51,21 @@ def test_a_run_is_not_resumed_once_the_samples_that_it_added_have_changed(run, n
     with pytest.raises(Conflict, match="added to an earlier job"):
         run(quiz(12, later="other"), f"{name}-12", from_job=job.id)
     assert run(quiz(12), f"{name}-12", from_job=job.id, close="manual").result(60).rollouts == 12
+
+
+def test_the_inputs_hold_a_templates_file_and_metadata_that_only_begins_like_a_path(tmp_path):
+    def inputs(text, about, file="prompt.txt", graded_by="{answer}"):
+        (tmp_path / file).write_text(text)
+        (tmp_path / "grader.txt").write_text(graded_by)
+        samples = [Sample("question", target="output", metadata={"about": about})]
+        scorer = model_graded_qa(str(tmp_path / "grader.txt"))
+        task = inspect_ai.Task(samples, solver=prompt_template(str(tmp_path / file)), scorer=scorer)
+        return Plan(task, Rules(), {"model": MODEL}).fingerprints()["inputs"]
+
+    text = "{about} {prompt}"
+    assert inputs(text, "/tmp/a") == inputs(text, "/tmp/b", "moved.txt")
+    changed = [inputs(text, about) for about in ("a", "b", "/* a */", "/* b */")]
+    assert len({*changed, inputs(f"{text}!", "a"), inputs(text, "a", graded_by="{answer}!")}) == 6
 
 
 def test_two_jobs_with_one_pilot_do_not_pair_other_questions(run, client, name):

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import re
 from contextlib import suppress
 from inspect import getclosurevars, isfunction
@@ -11,6 +12,7 @@ from typing import Any
 from inspect_ai._util.answer import answer_character
 from inspect_ai._util.registry import has_registry_params, registry_params
 from inspect_ai.dataset import Sample
+from inspect_ai.util import resource
 
 from clippool.formats.readers import inspect_tasks
 from clippool.formats.readers.inspect_metrics import Log
@@ -58,14 +60,24 @@ def of_answers(samples: dict[str, Sample]) -> str:
     return digest({id: digest(answer(sample)) for id, sample in samples.items()})
 
 
-def of_inputs(samples: dict[str, Sample], in_prompts: set[str]) -> str:
-    """Of what else each id shows the model: its media, and the metadata that a template names."""
+def of_inputs(samples: dict[str, Sample], in_prompts: set[str], templates: list[str]) -> str:
+    """Of what else a model is shown: each id's media, the metadata that a template names, and `templates`."""
 
     def shown(sample: Sample) -> list[Any]:
         metadata = sample.metadata or {}
         return [media_of(sample), {key: arguments(metadata[key]) for key in in_prompts & metadata.keys()}]
 
-    return digest({id: digest(shown(sample)) for id, sample in samples.items()})
+    by_id = {id: digest(shown(sample)) for id, sample in samples.items()}
+    return digest([by_id, templates] if templates else by_id)
+
+
+def templates_in_files(value: Any) -> list[str]:
+    """The texts of those that these arguments name. A log has only their paths."""
+    if isinstance(value, dict):
+        named = [one for key, one in value.items() if key.endswith("template") and isinstance(one, str)]
+        texts = [text for one in named if (text := resource(one)) != one]
+        return texts + templates_in_files([*value.values()])
+    return [text for one in value for text in templates_in_files(one)] if isinstance(value, list) else []
 
 
 def media_of(sample: Sample) -> list[Any]:
@@ -102,9 +114,14 @@ def arguments(value: Any) -> Any:
         value = without_message_ids(registry_params(value))
     if isinstance(value, dict):
         return telling({str(k): arguments(v) for k, v in value.items() if not str(k).endswith(_LIMITS)})
-    if isinstance(value, str) and value.startswith("/"):  # a path, which may be a temporary one
+    if isinstance(value, str) and _is_path(value):  # it may be a temporary one
         return None
     return list(map(arguments, value)) if isinstance(value, list) else value
+
+
+def _is_path(text: str) -> bool:
+    """Code may begin with a slash too."""
+    return text.startswith("/") and (not re.search(r"[\s*]", text) or os.path.exists(text))
 
 
 def limits(value: Any, endings: tuple[str, ...] = (*_LIMITS, "_limit_type")) -> list[tuple[str, Any]]:

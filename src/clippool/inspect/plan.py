@@ -42,7 +42,7 @@ DIFFERENCES = {
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
     "solver": "other arguments for a solver",
     "reducer": "another way to reduce a sample's epochs",
-    "inputs": "other pictures under these ids, or other metadata in their prompts",
+    "inputs": "other pictures under these ids, other metadata in their prompts, or another template's file",
     "limits": "other limits on a sample's messages, tokens, time or cost",
     "timeouts": "other time-outs among the arguments of the task or a solver",
     "options": "other retries for the task, or other values for a reducer's conversion",
@@ -83,7 +83,9 @@ class Plan:
         # A task's retries may be further tries at the answer.
         retries = {key: value for key, value in log.eval.task_args.items() if key.endswith("retries")}
         self.options = fingerprint.digest([retries, fingerprint.captured(reducer) if reducer_options else {}])
-        self._in_prompts = set(_PLACEHOLDER.findall(json.dumps(plan["steps"])))
+        templates = fingerprint.templates_in_files(plan["steps"])
+        self._in_prompts = set(_PLACEHOLDER.findall(json.dumps([plan["steps"], templates])))
+        self._templates = templates + fingerprint.templates_in_files(self.header["eval"].get("scorers"))
         solver = options.get("solver") or task.solver
         solver = chain(solver) if isinstance(solver, list) else solver
         self.solver = fingerprint.digest(fingerprint.arguments(solver))
@@ -120,7 +122,7 @@ class Plan:
             self._fingerprints[shards] = {
                 "samples": f"{shards}:{fingerprint.of_samples(samples)}",
                 "answers": f"{shards}:{fingerprint.of_answers(samples)}",
-                "inputs": f"{shards}:{fingerprint.of_inputs(samples, self._in_prompts)}",
+                "inputs": f"{shards}:{fingerprint.of_inputs(samples, self._in_prompts, self._templates)}",
             }
         return self._fingerprints[shards]
 

@@ -1,0 +1,13 @@
+# A template's file had no fingerprint
+
+Found by an independent test of the connectors, run by a model: `clients-resume-misses-template-file`.
+
+**How it showed.** A run was resumed with other hints in its prompts. One version scores 1 and the other 0, and the job was final at 0.5.
+
+**Cause.** A log has only the path of a template's file, so neither its text nor the metadata that it names was hashed. And any text that began with a slash, as a comment in C does, passed for a path.
+
+**Fix.** `inputs` also covers the files that solvers and scorers take as templates. A text with a space or a star is a path only if it exists. Other tasks keep their hashes.
+
+**Cost.** A run of 0.14 that has such a file or text is refused when it is resumed. The error says what to pass if nothing has changed.
+
+**Test.** `test_the_inputs_hold_a_templates_file_and_metadata_that_only_begins_like_a_path`.
