@@ -56,3 +56,10 @@ def test_the_limit_still_grows_once_all_draws_have_slowed():
     fleet, job = started(lambda fleet, _: (1.0, 1 if fleet.now < 30 else 100), 320)
     fleet.run()
     assert len(job.reports) == 320 and zeros(job) <= 2 * 8
+
+
+def test_a_draw_whose_worker_fell_silent_may_have_been_paused_and_gets_no_declared_score():
+    fleet, job = started(lambda fleet, _: (1.0, 100 if fleet.rollouts == 20 else 1), 30, slots=[1])
+    fleet.run(until=30).cut_off.add(0)
+    fleet.run(until=100).cut_off.clear()
+    assert fleet.run() and len(job.reports) == 30 and not zeros(job) and losses_of(job) == {"timeout": 1}

@@ -131,9 +131,16 @@ def test_the_time_limit_is_for_each_rollout():
 
 
 def test_a_paused_worker_times_nothing_out_before_it_has_heard_its_runner():
-    scene = Scene(assignment(timeout_s=3))
-    scene.until(1)
-    assert Stop(0) not in scene.machine.poll(10) and Stop(0) in scene.machine.poll(10 + PAUSE_S)
+    scene = Scene(assignment(timeout_s=3), seconds=lambda: 100)
+    scene.until(2.9)
+    assert Stop(0) not in scene.machine.poll(3.5) and Stop(0) in scene.machine.poll(3.5 + PAUSE_S)
+
+
+def test_a_long_pause_uses_up_no_time_limit():
+    scene = Scene(assignment(timeout_s=5), seconds=lambda: 100)
+    scene.until(2.5)
+    stopped = [Stop(0) in scene.machine.poll(at) for at in range(60, 66)]
+    assert not any(stopped[:3]) and any(stopped[3:])
 
 
 def test_a_worker_with_notice_says_so_at_once_and_starts_no_more():

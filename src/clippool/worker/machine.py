@@ -45,6 +45,7 @@ from clippool.worker.uplink import GATHER_S, RESEND_S, Uplink
 MAX_WANTS = 512  # in one request
 LAZY_SHARE = 1 / 16  # of its slots may wait for its next message, once lazy attempts have left them
 PAUSE_S = 0.25  # a timer that fires this late shows that the worker itself was paused
+WATCH_S = 1.0  # between its polls at most, while a time limit runs. Twice that is a pause, which uses none up
 LATE_ANSWER_S = 1.0  # a start that waited longer is told of, or the scheduler would have its age wrong
 LINGER_S = 30.0  # how long a leaving worker holds draws that the scheduler has, but has not saved
 HURRIED_LINGER_S = 1.0  # after a second signal
@@ -81,12 +82,14 @@ class WorkerMachine:
         self._may_wait = False  # the last attempt to end was lazy
         self._promised = 0  # free slots for which a `Tell` is asking work
         self._timeouts: list[tuple[float, int]] = []  # a heap of (times_out_at, id), with stale entries
+        self._polled_at = math.inf
         self._out: list[Instruction] = []
         self._is_leaving = self._is_abandoning = False
         self._unaware: set[str] = set()  # the tasks whose schedulers have yet to be told that it is leaving
         self._lingers_until = math.inf
 
     def poll(self, now: float) -> list[Instruction]:
+        self._excuse_pause(now)
         self._time_out(now)
         self._ask_for_work(now)
         for task, uplink in self._uplinks.items():
@@ -110,7 +113,7 @@ class WorkerMachine:
     @property
     def wake_at(self) -> float:
         """When to `poll` again if nothing happens."""
-        at = self._timeouts[0][0] if self._timeouts else math.inf
+        at = min(self._timeouts[0][0], self._polled_at + WATCH_S) if self._timeouts else math.inf
         for uplink in self._uplinks.values():
             at = min(at, uplink.tell_at, self._take_at(uplink), uplink.group.ask_at, uplink.share_at)
             at = min(at, uplink.express_at)
@@ -410,6 +413,13 @@ class WorkerMachine:
         heapq.heappush(self._timeouts, (attempt.times_out_at, attempt.id))
         if len(self._timeouts) > 2 * len(self._on_slots):
             self._timeouts = sorted((each.times_out_at, id) for id, each in self._on_slots.items())
+
+    def _excuse_pause(self, now: float) -> None:
+        """Its rollouts have most likely stood still with it, as on a machine that was suspended."""
+        gap_s, self._polled_at = now - self._polled_at, now
+        for attempt in self._on_slots.values() if gap_s > 2 * WATCH_S and self._timeouts else ():
+            attempt.timed_from = min(attempt.timed_from + gap_s, now)
+            self._watch(attempt)
 
     def _time_out(self, now: float) -> None:
         while self._timeouts and self._timeouts[0][0] <= now:

@@ -331,7 +331,9 @@ def _stop_hung(job: JobState, shard: OpenShard, attempt: Attempt, now: float) ->
         job.shards.stop(attempt, None, now)
         is_new = not job.members[attempt.worker.id].draws  # it may be setting up, as by pulling an image
         error = f"hung: no score for {attempt.age_s:.0f} s"
-        fail(job, shard, attempt, "timeout", error, now, is_between=is_new and job.learns_limit(shard.index))
+        may_have_paused = bool(attempt.returned and attempt.steps < attempt.returned[0])
+        is_excused = may_have_paused or (is_new and job.learns_limit(shard.index))
+        fail(job, shard, attempt, "timeout", error, now, is_between=is_excused)
     elif job.policy.kind == "none" and attempt.worker.info.form != "rollout":
         job.shards.stop(
             attempt, "preempted", now
