@@ -14,6 +14,7 @@ import pytest
 from inspect_ai import Epochs
 from inspect_ai._util.error import PrerequisiteError
 from inspect_ai.log._recorders.eval import EvalRecorder
+from inspect_ai.model import get_model
 from inspect_ai.scorer import metric
 from inspect_ai.util import sandboxenv
 from inspect_ai.util._sandbox.local import LocalSandboxEnvironment
@@ -218,6 +219,26 @@ def test_a_package_that_the_task_itself_lacks_is_the_workers_error(form, grade, 
 @pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
 def test_a_sample_that_has_no_score_and_raised_nothing_earns_no_declared_score(form):
     assert outcome_of(form, scripted("mean", math.nan), {"grader": 0}) == "the worker's"
+
+
+@pytest.mark.parametrize(
+    ("text", "is_of_model", "expected"),
+    [
+        ("401 Invalid key (path: /v1/messages, type: authentication_error)", True, "the worker's"),
+        ("API error occurred: Status 401. Body: {}", True, "the worker's"),
+        ("An error occurred (ExpiredTokenException) when calling Converse", True, "the worker's"),
+        ("400 The prompt has 128,401 tokens", True, "declared"),
+        ("401 from a site that the agent tried", False, "declared"),
+    ],
+)
+def test_a_providers_401_is_the_workers_error_however_it_is_worded(text, is_of_model, expected):
+    def fail(*_):
+        raise ValueError(text)
+
+    async def act(state):
+        await (get_model(MODEL, custom_outputs=fail).generate("q") if is_of_model else fail())
+
+    assert outcome_of("RolloutFunction", partial(task_with, act, samples=1), {"grader": 0}) == expected
 
 
 class Noted(Stages):

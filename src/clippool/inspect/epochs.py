@@ -19,6 +19,13 @@ Run = tuple[str, int]  # a sample's id, and an epoch
 
 # A key or a package is lacking, or a provider refuses the key. Graders and helpers load only when first used.
 _OF_THE_WORKER = re.compile("PrerequisiteError: |AuthenticationError: Error code: 401")
+# Inspect keeps only an error's text, and each provider words its 401 in its own way.
+_IN_MODEL_CALL = re.compile(r'inspect_ai/model/_model\.py", line \d+, in _generate$', re.MULTILINE)
+_REFUSED_KEY = re.compile(
+    r"^[\w.]+(AuthenticationError:|: (.{0,40}[ ('])?401\b)|StatusCode\.UNAUTHENTICATED"
+    r"|\((UnrecognizedClient|ExpiredToken|InvalidSignature)Exception\)",
+    re.MULTILINE,
+)
 _IMPORT_ERRORS = "ModuleNotFoundError(", "ImportError(", "PackageNotFoundError("
 _IN_EXECUTED_TEXT = re.compile('File "<(?!frozen)')  # which the model may have written
 
@@ -58,7 +65,8 @@ class Epoch(NamedTuple):
 
 def _is_of_worker(error: EvalError) -> bool:
     lacks_package = error.message.startswith(_IMPORT_ERRORS) and not _IN_EXECUTED_TEXT.search(error.traceback)
-    return lacks_package or bool(_OF_THE_WORKER.search(error.traceback))
+    is_refused = _IN_MODEL_CALL.search(error.traceback) and _REFUSED_KEY.search(error.traceback)
+    return lacks_package or bool(is_refused or _OF_THE_WORKER.search(error.traceback))
 
 
 def before_cleanup(task: Task, note: Callable[[TaskState], None]) -> None:
