@@ -3,7 +3,7 @@
 import asyncio
 import sys
 import time
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
@@ -223,25 +223,52 @@ def test_a_cut_off_writer_leaves_anothers_recent_round_alone(series):
     assert series.last_round() == whole
 
 
+def a_keeper(monkeypatch):
+    monkeypatch.setattr(keeper.link, "Link", lambda *_, **__: None)
+    config, folder = (
+        SimpleNamespace(tls=str, folder="", nodes=[]),
+        SimpleNamespace(known=SimpleNamespace(nodes=[])),
+    )
+    return keeper.Keeper(config, BackupSettings("/store"), SimpleNamespace(name="n1"), folder, None)
+
+
+def test_a_keeper_that_is_stopped_just_as_its_writer_speaks_stops(monkeypatch):
+    async def readline():
+        await asyncio.sleep(0)
+        if shipping.cancelling():
+            return b""
+        asyncio.get_running_loop().call_soon(shipping.cancel)
+        return b"{}"
+
+    async def open_connection(sock):
+        sock.close()
+        return mock.Mock(readline=readline), mock.Mock()
+
+    async def scenario():
+        nonlocal shipping
+        await asyncio.wait([shipping := asyncio.create_task(a_keeper(monkeypatch)._run_shipper())])
+        assert shipping.cancelled()
+
+    shipping = None
+    monkeypatch.setattr(keeper, "running", lambda *_, **__: nullcontext())
+    monkeypatch.setattr(asyncio, "open_connection", open_connection)
+    asyncio.run(scenario())
+
+
 def test_a_writer_that_is_sending_is_not_ended(monkeypatch):
     @asynccontextmanager
     async def slow_shipper(command, *rest, real=keeper.running, **options):
         async with real([sys.executable, "-c", script], *rest, **options) as child:
             yield child
 
-    async def wait_for(awaitable, timeout_s):
-        limits_s.append(timeout_s)
-        return await awaitable
+    def timeout(limit_s):
+        limits_s.append(limit_s)
+        return nullcontext()
 
     script, limits_s = """input(); print('{"sending": 6553600}'); print('{"failure": "none"}')""", []
     monkeypatch.setattr(keeper, "running", slow_shipper)
-    monkeypatch.setattr(asyncio, "wait_for", wait_for)
-    monkeypatch.setattr(keeper.link, "Link", lambda *_, **__: None)
-    config, folder = (
-        SimpleNamespace(tls=str, folder="", nodes=[]),
-        SimpleNamespace(known=SimpleNamespace(nodes=[])),
-    )
-    own = keeper.Keeper(config, BackupSettings("/store"), SimpleNamespace(name="n1"), folder, None)
+    monkeypatch.setattr(asyncio, "timeout", timeout)
+    own = a_keeper(monkeypatch)
     own._series = "one"
     assert asyncio.run(own._run_shipper()) == "none"
     assert limits_s[1] == limits_s[0] + 100 and own.standing().series == "one"

@@ -36,7 +36,8 @@ class Credentials:
             self._was_read.clear()
             self._tasks.once("credentials", self._keep_up)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._was_read.wait(), LEDGER_WAIT_S)
+                async with asyncio.timeout(LEDGER_WAIT_S):
+                    await self._was_read.wait()
         known = self._users.get(token)
         if known and known != worker and (verdict := self._verdict_on(known, team)):
             if self._is_stale:  # the ledger may know that a fleet shares it, and a refusal ends the worker

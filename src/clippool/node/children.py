@@ -41,9 +41,9 @@ async def running(
         yield child
     finally:
         for end in (child.terminate, child.kill):
-            with contextlib.suppress(ProcessLookupError, TimeoutError):
+            with contextlib.suppress(ProcessLookupError):
                 end()
-                await asyncio.wait_for(child.wait(), stop_timeout_s)
+                await asyncio.wait([asyncio.create_task(child.wait())], timeout=stop_timeout_s)
 
 
 async def relay(lines: asyncio.StreamReader | None, logger: logging.Logger, harmless: bytes) -> None:

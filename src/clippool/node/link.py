@@ -76,7 +76,8 @@ async def serve(
                 if not server.is_serving():
                     return
                 try:
-                    _send(writer, await asyncio.wait_for(handle(request), TRANSFER_TIMEOUT_S))
+                    async with asyncio.timeout(TRANSFER_TIMEOUT_S):
+                        _send(writer, await handle(request))
                 except Unavailable as error:
                     _send(writer, str(error))
         except (ConnectionError, EOFError, TimeoutError, asyncio.CancelledError):
@@ -120,7 +121,8 @@ class Link:
 
         async def call_on(streams: Streams) -> T:
             try:
-                answer = await asyncio.wait_for(exchange(*streams, request), timeout_s)
+                async with asyncio.timeout(timeout_s):
+                    answer = await exchange(*streams, request)
             except BaseException:
                 for _, writer in streams, *kept:  # the others lead to the same process
                     writer.transport.abort()
@@ -169,7 +171,8 @@ class Link:
             call.add_done_callback(lambda call: call.cancelled() or call.exception())
             try:
                 with contextlib.suppress(Unavailable, TimeoutError):
-                    answers[node.name] = await asyncio.wait_for(asyncio.shield(call), timeout_s)
+                    async with asyncio.timeout(timeout_s):
+                        answers[node.name] = await asyncio.shield(call)
             finally:
                 if node.name in self._late and not self._late[node.name].done():
                     call.cancel()

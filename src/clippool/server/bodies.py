@@ -70,7 +70,8 @@ class Turns:
 
     async def __aenter__(self) -> None:
         try:
-            await asyncio.wait_for(self._turn.acquire(), WAIT_FOR_TURN_S)
+            async with asyncio.timeout(WAIT_FOR_TURN_S):
+                await self._turn.acquire()
         except TimeoutError:
             raise Overloaded("too many large answers are being made at once", 5) from None
 

@@ -75,7 +75,8 @@ def routes(reducer: Reducer, node_dir: Path, router: Router) -> list[Route]:
             ledger_bytes = await reducer.ports.store.size_bytes()
             voters = await reducer.ports.store.voters()
         with suppress(Unavailable, TimeoutError):  # so that a node which was just removed is not shown
-            await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_TIMEOUT_S)
+            async with asyncio.timeout(LEDGER_TIMEOUT_S):
+                await reducer.maps.hear_ledger()
         view = msgspec.structs.replace(reducer.status.view(), ledger_bytes=ledger_bytes, voters=voters)
         return Response(to_json(view))
 

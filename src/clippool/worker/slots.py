@@ -168,7 +168,8 @@ class _Child:
         if self._process:
             try:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._process.wait(), wait_s)
+                    async with asyncio.timeout(wait_s):
+                        await self._process.wait()
             finally:
                 self.kill()
                 self._writer.close()

@@ -171,7 +171,7 @@ class Keeper:
                 theirs.close()
                 stall_s = 2 * self._settings.every_s + min(STALL_S * (1 + self._failures), MAX_STALL_S)
                 sending_s = 0.0
-                while line := await asyncio.wait_for(reader.readline(), stall_s + sending_s):
+                while line := await _read_line(reader, stall_s + sending_s):
                     if (progress := msgspec.json.decode(line, type=Progress)).failure:
                         return progress.failure
                     sending_s = min((progress.sending or 0) / SLOWEST_BYTES_PER_S, REQUEST_TIMEOUT_S)
@@ -183,3 +183,9 @@ class Keeper:
                     self._failures, self._series, self._news_at = 0, progress.series, time.monotonic()
                     self._problem = f"it may lack {'; and '.join(progress.lacks)}" if progress.lacks else None
         return "its process ended"
+
+
+async def _read_line(reader: asyncio.StreamReader, timeout_s: float) -> bytes:
+    """Python 3.11's `wait_for` would drop a cancellation that comes together with the line."""
+    async with asyncio.timeout(timeout_s):
+        return await reader.readline()
