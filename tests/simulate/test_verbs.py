@@ -29,13 +29,14 @@ def output_of(process):
 @pytest.mark.parametrize(
     ("args", "jobs"),
     [
-        (["burst", "--rounds", "2"], 12),
-        (["staggered", "--slow-share", "0", "--transport", "json", "--duration", "1"], 20),
-        (["skewed", "--slow-share", "0", "--map-s", "0.5", "--close", "inferred"], 6),
-        (["staggered", "--map-s", "0.5", "--close", "expect"], 6),
+        (["burst", "--seed", "10", "--rounds", "2"], 12),
+        (["staggered", "--seed", "20", "--slow-share", "0", "--transport", "json", "--duration", "1"], 20),
+        (["skewed", "--seed", "30", "--slow-share", "0", "--map-s", "0.5", "--close", "inferred"], 6),
+        (["staggered", "--seed", "40", "--map-s", "0.5", "--close", "expect"], 6),
     ],
 )
 def test_a_workload_passes_its_gates(cluster, args, jobs):
+    """A job's id has its seed, so no two runs on this cluster may share one."""
     summary = output_of(start("simulate", *args, *SMALL, "--per-job", cluster=cluster))
     assert summary["valid"]
     assert summary["jobs"] == len(summary["per_job"]) == jobs
@@ -44,23 +45,10 @@ def test_a_workload_passes_its_gates(cluster, args, jobs):
 
 def test_a_surge_and_a_search_print_their_figures(cluster):
     small = ["--shards", "100", "--workers", "10", "--processes", "1", "--json"]
-    surge = start(
-        "simulate", "surge", "--capacity", "2", "--surge-s", "2", "--calm-s", "1", *small, cluster=cluster
-    )
-    search = start(
-        "simulate",
-        "capacity",
-        "--rate",
-        "3",
-        "--most",
-        "3",
-        "--within",
-        "9",
-        "--hold-s",
-        "1",
-        *small,
-        cluster=cluster,
-    )
+    surging = ["--seed", "50", "--capacity", "2", "--surge-s", "2", "--calm-s", "1"]
+    searching = ["--seed", "60", "--rate", "3", "--most", "3", "--within", "9", "--hold-s", "1"]
+    surge = start("simulate", "surge", *surging, *small, cluster=cluster)
+    search = start("simulate", "capacity", *searching, *small, cluster=cluster)
     assert output_of(surge)["surge"]["offered_per_s"] == 4
     first = output_of(search)["holds"][0]
     assert (first["rate"], first["jobs"], first["valid"]) == (3, 3, True)
