@@ -88,6 +88,18 @@ def test_questions_with_no_words_of_their_own_are_told_apart(text_of, questions,
     assert are_other(log(first), log([f"{REWORDED}{text} is" for text in second])) == is_other
 
 
+@pytest.mark.parametrize(("size", "alike"), [(220, 2), (500, 3)])
+@pytest.mark.parametrize("dropped", [None, 140])
+def test_a_reworded_prompt_hides_no_drop_among_questions_that_come_in_twins(size, alike, dropped):
+    first = [
+        f"{prose(at // alike, 10)} {('Ann', 'Bob', 'Cy')[at % alike]}" + prose(at, alike - 2)
+        for at in range(size)
+    ]
+    second = [REWORDED + text for at, text in enumerate(first) if at != dropped]
+    for a, b in product((log, job), repeat=2):
+        assert are_other(a(first), b(second)) == bool(dropped)
+
+
 def test_a_question_is_known_beside_a_document_that_has_the_next_one():
     texts = [prose(at, 10) for at in range(SIZE + 1)]
     assert not are_other(log(texts), log([prose(at + 1, 60) + texts[at] for at in range(SIZE)]))

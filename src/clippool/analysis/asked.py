@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
+from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -130,11 +131,11 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
     at = at[0][order := at[0].argsort()], at[1][order]
     i, j = (one[a.keys[at[0]] != b.keys[at[1]]].tolist() for one in at)
     differing = [(x, y) for x, y in zip(i, j, strict=True) if "" not in (a.texts[x], b.texts[y])]
-    changed = _some([(x, y) for x, y in differing if a.texts[x] and b.texts[y]])
+    changed = _some_rows([(x, y) for x, y in differing if a.texts[x] and b.texts[y]])
     if _marks_differ(a, b, at, is_reworded=bool(changed)):
         return True
     first, second = _OwnWords(a.texts), _OwnWords(b.texts)
-    read = _some(differing)
+    read = _some_rows(differing)
     wordless = [_may_ask_the_same(a, b, x, y) for x, y in read if not (first.of(x) and second.of(y))]
     if 2 * len(wordless) > len(read) and _most_unlike_in_a_row(wordless) >= UNLIKE_TEXTS:
         return True
@@ -203,7 +204,9 @@ def _marks_differ(a: Asked, b: Asked, at: tuple[Ints, Ints], *, is_reworded: boo
     pairs = [(x, y) for x, y in pairs if x in first and y in second]
     apart = [divmod(first[x] ^ second[y], _HALF) for x, y in pairs]
     if is_reworded:
-        return _most_unlike_in_a_row([not of_word for _, of_word in apart]) >= UNLIKE_MARKS
+        words = [(first[x] % _HALF, second[y] % _HALF) for x, y in pairs]
+        is_shifted = _is_shifted(words) or _is_shifted([pair[::-1] for pair in words])
+        return is_shifted or _most_unlike_in_a_row([x == y for x, y in words]) >= UNLIKE_MARKS
     if any(map(all, apart)):  # a log may have only the start of a long text
         return True
     # With no word of their own, later keys still show it. Metadata does only if the first ones agree.
@@ -218,8 +221,14 @@ def _marks_differ(a: Asked, b: Asked, at: tuple[Ints, Ints], *, is_reworded: boo
     return _most_unlike_in_a_row(are_alike) >= UNLIKE_MARKS
 
 
-def _most_unlike_in_a_row(are_alike: list[bool]) -> int:
-    return max((are_alike[at : at + ROW].count(False) for at in range(len(are_alike))), default=0)
+def _is_shifted(marks: list[tuple[int, int]]) -> bool:
+    """Where questions come in twins, only every other mark differs after a drop, and is the next one's."""
+    stay = [x == y or y != later for (x, y), (later, _) in pairwise(marks)]
+    return _most_unlike_in_a_row(stay, 2 * ROW) >= UNLIKE_MARKS
+
+
+def _most_unlike_in_a_row(are_alike: list[bool], row: int = ROW) -> int:
+    return max((are_alike[at : at + row].count(False) for at in range(len(are_alike))), default=0)
 
 
 class _OwnWords:
@@ -257,3 +266,9 @@ def _media_of(text: str | Words) -> str:
 
 def _some(items: Sequence[T]) -> Sequence[T]:
     return items[:: len(items) // MAX_READ + 1]
+
+
+def _some_rows(items: Sequence[T]) -> list[T]:
+    """As many, in runs, since a stride may fall in step with twins."""
+    starts = range(0, len(items), ROW)[:: len(items) // MAX_READ + 1]
+    return [one for start in starts for one in items[start : start + ROW]]
