@@ -10,7 +10,7 @@ from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
 from clippool import pool
 from clippool.model.report import summarize
-from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, rolling
+from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
@@ -62,9 +62,9 @@ def test_a_steady_loss_of_machines_leaves_no_bias_in_draws_that_are_briefer_than
     assert abs(mean(dated_by_heartbeats(seed, 0.3, at_ends=False) for seed in range(10))) < 0.006
 
 
-@known("machines that go over just the ages at which draws end give about the ages that killers do")
-def test_machines_that_go_while_draws_that_began_together_end_leave_no_bias():
-    assert abs(mean(rolling(seed, 1000, (8, 14), (10, 22), (10, 21)) for seed in range(20))) < 0.25
+@known("a few draws that ended just before a close do not show that the others were about to")
+def test_a_small_job_that_is_resumed_on_quicker_machines_has_no_bias():
+    assert abs(mean(resumed_more_quickly(seed, 40) for seed in range(10))) < 0.25
 
 
 @known("reports do not say which draws the earlier job began, so later ones make its hangs look rarer")

@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from clippool import pool
 from clippool.model.censoring import MIN_AGE_S
+from clippool.model.provenance import LostDraw, Provenance, pack_seconds
 from tests.pooling.test_replaced_workers import pooled
 from tests.pooling.worlds import holds
 
@@ -193,6 +195,55 @@ def rolling(seed, draws, passes_s, failures_s, deaths_s):
 @pytest.mark.parametrize("times", [[(6, 14), (14, 22), (8, 19)], [(12, 24), (40, 44), (13, 25)]])
 def test_machines_that_begin_to_go_after_the_draws_began_are_corrected_for(times):
     assert abs(np.mean([rolling(seed, 200, *times) for seed in range(30)])) < 0.25
+
+
+@pytest.mark.parametrize("deaths_s", [(10, 21), (8, 22)])
+def test_machines_that_go_while_draws_that_began_together_end_leave_no_bias(deaths_s):
+    assert abs(np.mean([rolling(seed, 1000, (8, 14), (10, 22), deaths_s) for seed in range(20)])) < 0.25
+
+
+def test_a_young_stand_in_that_goes_with_the_last_machines_does_not_make_the_rest_pass_for_killers():
+    rng = np.random.default_rng(0)
+    first, again = scores = 1.0 * (rng.random((2, 1000)) < 0.5)
+    first_s, again_s = np.where(scores, rng.uniform(8, 14, scores.shape), rng.uniform(10, 22, scores.shape))
+    ages = rng.uniform(10, 21, 1000)
+    is_lost = (rng.random(1000) < 0.3) & (ages < first_s)
+    counted, seconds = np.where(is_lost, (again, again_s), (first, first_s))
+    lost = [[age_s] * bool(was) for age_s, was in zip(ages.tolist(), is_lost, strict=True)]
+    lost[is_lost.argmax()].append(1.5)
+    provenance = [
+        Provenance(
+            "",
+            lost=tuple(LostDraw(0, "crashed", age_s, cut_short=True) for age_s in own),
+            seconds=pack_seconds([length_s]),
+        )
+        for own, length_s in zip(lost, seconds, strict=True)
+    ]
+    result = pool(counted, [np.inf] * 1000, [1] * 1000, provenance=provenance, value_range=(0, 1))
+    assert result.estimate == pytest.approx(first.mean(), abs=0.008)
+
+
+def resumed_more_quickly(seed, draws):
+    """The job is closed while its failures are ending, and no stand-in runs as long. In standard errors."""
+    rng, shape = np.random.default_rng(seed), (draws, 1)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+    first_s, again_s = np.where(scores, rng.uniform(1, 3, scores.shape), rng.uniform(3, 6, scores.shape))
+    ages = rng.uniform(4.17, 4.2, shape)
+    counted, seconds = np.where(is_lost := ages < first_s, (again, 0.6 * again_s), (first, first_s))
+    result = pooled(counted, np.full(shape, ""), None, seconds, ages * is_lost, "retried")
+    return (result.estimate - first.mean()) / (0.5 / draws**0.5)
+
+
+def test_draws_that_were_next_to_end_at_a_close_were_not_hung():
+    assert abs(np.mean([resumed_more_quickly(seed, 160) for seed in range(30)])) < 0.25
+
+
+def test_draws_just_past_the_longest_were_hung_if_their_stand_ins_ran_as_long_as_any():
+    rng, shape = np.random.default_rng(0), (800, 1)
+    passes, is_lost = 1.0 * (rng.random(shape) < 0.5), rng.random(shape) < 0.12
+    seconds = (0.2 + passes) * rng.uniform(0.7, 1.3, shape)
+    result = pooled(passes, np.full(shape, ""), None, seconds, 1.001 * seconds.max() * is_lost, "retried")
+    assert result.estimate == pytest.approx(passes.mean())
 
 
 def test_stand_ins_that_run_more_slowly_do_not_make_hung_draws_pass_for_slow_outcomes():

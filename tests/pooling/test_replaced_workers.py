@@ -1,5 +1,7 @@
 """Jobs whose workers ran unlike parts of the same shards, as after a wave or under `replicate`."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from msgspec import UNSET
@@ -171,6 +173,51 @@ def test_the_interval_holds_the_mean_without_a_named_workers_rollouts(shards):
 def test_a_broken_worker_of_three_is_cut_though_the_other_two_differ_by_chance():
     runs = [overtaken(seed, 100) for seed in range(30)]
     assert all(result.estimate == pytest.approx(sound, abs=0.06) for result, sound in runs)
+
+
+def taken_over(seed, rollouts, is_preempted=False, **settings):
+    """Four workers of eight take over some of the others' shards whole. One of the four fails every draw."""
+    rng, shape = np.random.default_rng(seed), (1200 // rollouts, rollouts)
+    first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.7)
+    first_s, again_s = np.where(scores, 5, 1) * rng.lognormal(0, 0.3, scores.shape)
+    owner = np.arange(shape[0])[:, None] % 8 + np.zeros(shape, int)
+    ages = rng.exponential(8, (shape[0], 1))
+    is_taken = (owner > 3) & (ages < (first_s[:, :1] if is_preempted else 4))
+    is_lost = is_taken & is_preempted & (np.arange(rollouts) == 0)
+    runner = np.where(is_taken, rng.integers(4, size=(shape[0], 1)), owner)
+    owners, names = (np.char.add("w", own.astype(str)) for own in (owner, runner))
+    counted, seconds = np.where(is_lost, (again, again_s), (first, first_s))
+    return pooled(
+        counted * (runner > 0), names, owners[:, 0], seconds, ages * is_lost, losers=owners, **settings
+    ), first.mean()
+
+
+@pytest.mark.parametrize("rollouts", [1, 2, 4])
+@pytest.mark.parametrize("is_preempted", [False, True])
+def test_a_cut_workers_scores_do_not_count_in_shards_that_it_took_over_whole(rollouts, is_preempted):
+    runs = [taken_over(seed, rollouts, is_preempted) for seed in range(8)]
+    assert all(set(one.suspect_workers) <= {"w0"} and holds(one.interval, truth) for one, truth in runs)
+    errors = [result.estimate - truth for result, truth in runs if result.suspect_workers]
+    assert len(errors) >= 7 and abs(np.mean(errors)) < 0.008
+
+
+def test_shards_that_a_cut_worker_took_over_whole_widen_no_interval_of_a_random_deal():
+    result, truth = taken_over(0, 4, assignment="random")
+    assert result.suspect_workers == ["w0"] and len(result.flags["downweighted"]) > 300 / 8 + 8
+    assert holds(result.interval, truth) and np.ptp(result.interval) < 0.07
+
+
+def test_the_bound_holds_where_one_report_decides_whether_the_shards_that_a_worker_took_over_count():
+    rng, owner = np.random.default_rng(0), np.arange(400) % 8
+    runner = np.where(rng.random(400) < 0.3, 0, owner)
+    sound, zeros = rng.beta(8, 3, (400, 1)), rng.permutation(np.flatnonzero(runner == 0))
+    names, owners = (np.char.add("w", own.astype(str)) for own in (runner[:, None], owner))
+    results = [
+        pooled(sound * ~np.isin(np.arange(400), zeros[:some])[:, None], names, owners)
+        for some in range(len(zeros))
+    ]
+    moves = [(abs(a.estimate - b.estimate), min(a.clip_bound, b.clip_bound)) for a, b in pairwise(results)]
+    assert all(move <= bound for move, bound in moves) and max(moves)[0] > 0.05
 
 
 def test_a_doubt_about_a_worker_that_took_no_part_changes_nothing():

@@ -74,7 +74,7 @@ class Ages:
         `left_out` goes by this object's own `timed`, which has the same rollouts as that of `stand_ins`.
         """
         if (shared := self._shared) and count(shared.cut_runners):
-            stand_ins = stand_ins.after_cut(shared.is_cut, shared.loses_age, shared.shift)
+            stand_ins = stand_ins.after_cut(shared.is_cut, shared.loses_age, shared.shift, shared.is_censored)
         if stand_ins is not self.stand_ins:
             own, (report, slot, *_) = self.stand_ins.timed.only(left_out), stand_ins.timed
             left_out = np.where(slot < 0, np.isin(report, own.report), np.isin(slot, own.slot))
@@ -199,7 +199,7 @@ class Ages:
             moved = np.minimum(self._sum(timed.report[timed.was_cut_short], None) / left, 1.0)
             as_heir = groups.each((fixed.of_new - fixed.reach) * judge.survey.max_size)
             cost = cost + (size * moved * fixed.reach + as_heir) * (
-                shared.is_shared & self.stand_ins.is_kind[BY_ROLLOUT]
+                shared.is_shared & self.stand_ins.is_kind[BY_ROLLOUT] | shared.may_be_censored
             )
             of_values = of_values + shared.worst(cost)
         of_values = of_values + groups.sum(cost * (unsure > 0))

@@ -122,6 +122,8 @@ def unsteady(judges: list[Judge], limits: Limits) -> tuple[Mask, Mask]:
 def _move(judge: Judge, limits: Limits, fit: Fit) -> float:
     """Among the neighbours that have this judge's layout."""
     kept, fence = _kept(judge, limits)
+    if fit.shared and count(may_go := fit.shared.may_be_emptied):
+        kept = kept[0] * ~may_go, kept[1]
     return _move_of_mean(judge, limits, kept, fence, fit.uncorrected) + _move_of_correction(
         judge, limits, kept, fit
     )

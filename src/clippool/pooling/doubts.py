@@ -154,7 +154,7 @@ def _if_excused_are_broken(interval: Interval) -> None:
     fit, judge, reports = interval.fit, interval.fit.judge, interval.fit.judge.reports
     if fit.kept is fit.kept_alone and not judge.liars[HERE]:
         return
-    survey, suspects, convicted = judge.survey, fit.kept > fit.kept_by_group, fit.trust < 0.25
+    survey, suspects, convicted = judge.survey, fit.kept > fit.kept_by_group, fit.convicted
     by_group = fit.kept_by_group > fit.kept_alone
     kept, groups = fit.kept_alone, reports.groups
     if count(by_group):

@@ -94,6 +94,7 @@ class Draws:
         self.every = self.in_slots = LostDraws(_NO_PLACES, np.zeros(0), _NONE, _NONE, _NONE, _NO_PLACES)
         # For each listed draw. It is in doubt, and was blamed for its worker's death, or ran at a close.
         self.was_blamed = self.was_running = _NONE
+        self.was_first = _NONE  # of its rollout's draws
         self.listed = [draw for one in self._told if one.lost for draw in one.lost]
         if self.listed:
             self._read_losses(self.listed, np.minimum(n, MAX_N), unscored)
@@ -132,6 +133,7 @@ class Draws:
 
         is_first, is_reached = np.zeros(len(slot), bool), earlier(is_every) == 0
         is_first[np.unique(report * 2**32 + rollout, return_index=True)[1]] = True
+        self.was_first = is_first
         has_score = (unscored[report] == 0) | (cause != _CAUSES["overdue"])
         has_score[in_slot] = ~np.isnan(self._slot_scores[slot[in_slot]]).all(axis=1)
         for_one, for_rest = is_first & is_reached & ~is_every & has_score, is_reached & is_every

@@ -23,7 +23,7 @@ def flags(interval: Interval) -> dict[str, Mask]:
     survey, reports, typical = judge.survey, judge.reports, judge.survey.typical[HERE]
     downweighted, outlying = (fit.kept < 1) | interval.is_thinned, survey.distance > OUTLYING * typical
     if fit.shared:
-        downweighted |= fit.shared.is_thinned
+        downweighted |= fit.shared.is_thinned | fit.shared.is_censored
     if typical <= survey.noise[HERE]:  # every event is far from shards that tie
         outlying = unexplained(fit) & (reports.n > 1) | (survey.distance > judge.fence[HERE])
     elif count(outlying):
@@ -54,7 +54,7 @@ def accused(interval: Interval) -> Mask:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     if survey.settings.own_scores:
         return fit.false
-    named, convicted = fit.false, (fit.trust < 0.25) & ~fit.absurd
+    named, convicted = fit.false, fit.convicted & ~fit.absurd
     if count(fit.absurd) == 1:  # no other report is like it
         named = fit.absurd
     if survey.settings.weighting != "shards":

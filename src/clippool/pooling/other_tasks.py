@@ -95,7 +95,9 @@ class Found:
             ended = stand_ins.timed.only(
                 ~stand_ins.timed.passes_on
             )  # with the long stand-ins, which E censors
-            has_hung &= own_ends.has_hung(group[own], timed.seconds[last], group[ended.report], ended.seconds)
+            has_hung &= own_ends.has_hung(
+                group[own], timed.seconds[last], group[ended.report], ended.seconds, stand_ins.rollouts.draws
+            )
         claim = claim * ~has_hung
         self._unit = (survey.size / tasks.n)[own]  # the weight of one rollout
         crowd = np.full((len(groups.present), len(KINDS)), np.inf)  # a whole report is alone from the start

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.censoring import MIN_AGE_S
+from clippool.pooling.draws import Draws
 from clippool.pooling.kaplan_meier import length_keys
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, total
 from clippool.pooling.stand_ins import StandIns
@@ -26,9 +27,11 @@ from clippool.pooling.survey import fade
 ERRORS, MAX_MARGIN = 1.5, 0.4  # a share so near to none, or to the most that is possible, is taken as that
 AGE_ERROR = 0.05  # the share of killers that errors in the ages can feign
 ONE_AGE = 0.2  # of the spread of the lengths. From twice that, ages are not those of one moment
+LATE = 0.25  # of the time over which machines go. Deaths that begin at a lesser age are hardly late
 BRIEF_S = 0.5  # if most time goes to draws so brief, ages say nothing, so each death is taken for a killing
 MAX_EFFECT = 4.0  # of correcting a killer, over that of correcting a draw that a machine took
 HUNG = 2.0  # a length counts as near an age within this factor, since a later job may run quicker
+LAST_ENDS, CLOSE_ENDS = 6, 0.9  # if so many took that share of the longest's time, draws were still ending
 SLOWER = 1.5  # from this factor, the later job is taken to run more slowly
 FEW_LONG = 0.25  # draws that were still ending, for each stand-in that should outlast its lost draw
 
@@ -57,12 +60,25 @@ class _Lengths(NamedTuple):
         return self.group.searchsorted(group, "right") - keys.searchsorted(length_keys(group, seconds))
 
 
-def has_hung(group: Ints, age_s: Floats, finished_group: Ints, finished_s: Floats) -> Mask:
+def has_hung(group: Ints, age_s: Floats, finished_group: Ints, finished_s: Floats, draws: Draws) -> Mask:
     """Which of these draws outlasted every finished one, or by far all of their groups'."""
     longest = np.zeros(max(group.max(initial=0), finished_group.max(initial=0)) + 1, finished_s.dtype)
     np.maximum.at(longest, finished_group, finished_s)
-    found: Mask = age_s > np.minimum(HUNG * longest[group], longest.max())
+    found: Mask = age_s > np.minimum(HUNG * longest[group], longest.max() + _next_end_s(finished_s, draws))
     return found
+
+
+def _next_end_s(finished_s: Floats, draws: Draws) -> float:
+    """How soon after the longest draw another was due to end, if their job was closed while they were ending.
+
+    That matters only where the later job ran so quickly that no stand-in shows how long draws can take.
+    """
+    again_s = draws.stand_in_seconds[draws.was_running]
+    if len(finished_s) < LAST_ENDS or not len(again_s):
+        return 0.0
+    first, *_, last = np.sort(finished_s)[-LAST_ENDS:].tolist()
+    is_sudden = first > CLOSE_ENDS * last and not count(again_s > CLOSE_ENDS * last)
+    return float(last - first) * is_sudden
 
 
 def share_of_own_ends(stand_ins: StandIns) -> Floats:
@@ -77,16 +93,23 @@ def share_of_own_ends(stand_ins: StandIns) -> Floats:
     lives = _Lengths.of(np.append(finished.group, group), np.append(finished.seconds, lost.age_s))
     # One that has hung keeps its stand-in in any case.
     in_doubt = (
-        lost.in_doubt & (group >= 0) & (lost.age_s > MIN_AGE_S) & ~has_hung(group, lost.age_s, *finished)
+        lost.in_doubt
+        & (group >= 0)
+        & (lost.age_s > MIN_AGE_S)
+        & ~has_hung(group, lost.age_s, *finished, draws)
     )
     at = in_doubt & draws.was_running
     hung = _hung(group[at], lost.age_s[at], draws.stand_in_seconds[at], finished, lives)
     found: Floats = np.bincount(group[at], hung, groups)
-    in_death = _Lengths.of(group[in_doubt & ~at], lost.age_s[in_doubt & ~at])
+    in_death = in_doubt & ~at
     if deaths := count(in_doubt & draws.was_blamed):
-        share = _killers(in_death, deaths / len(in_death.group), finished, lives)
+        # Machines that go for a while also take a few stand-ins, which began later than the other draws.
+        first_s = lost.age_s[in_death & draws.was_first]
+        is_judged = in_death & (lost.age_s >= (first_s.min() if len(first_s) else 0))
+        judged = _Lengths.of(group[is_judged], lost.age_s[is_judged])
+        share = _killers(judged, deaths / count(in_death), finished, lives)
         weighted = share * _effect_of_killers(stand_ins)
-        found = found + np.bincount(in_death.group, None, groups) * weighted / (weighted + 1 - share)
+        found = found + np.bincount(group[in_death], None, groups) * weighted / (weighted + 1 - share)
     found = found / np.maximum(np.bincount(group[in_doubt], None, groups), 1)
     return found if reports.groups.several else float(found[0])
 
@@ -113,22 +136,29 @@ def _killers(lost: _Lengths, most: float, finished: _Lengths, lives: _Lengths) -
     each_life = (weight / (np.bincount(lives.group, lives.seconds) + TINY))[lives.group]
     each_end = (weight / np.maximum(np.bincount(finished.group, None, groups), 1))[finished.group]
     bands = int((band := _band(lives.seconds)).max()) + 1
+    older = np.append(np.bincount(band, each_life)[:0:-1].cumsum()[::-1], 0)
+
+    def share_if_machines_go(start_s: float, end_s: float) -> float:
+        edges = np.append(0, np.ceil(np.sqrt(np.sqrt(np.ldexp(1.0, np.arange(bands)))))).clip(start_s, end_s)
+        spent = np.clip(lives.seconds, edges[band], edges[band + 1]) - edges[band]
+        steady = older * np.diff(edges) + np.bincount(band, each_life * spent)
+        steady = steady / (total(steady) + TINY)
+        ending = np.bincount(_band(finished.seconds), each_end, bands) - steady
+        seen = np.bincount(_band(ages), None, bands) / len(ages) - steady
+        # Of the log-likelihood, midway from none to `most`.
+        slope = ending / (steady + most / 2 * ending + TINY)
+        information = total(slope * ending) + TINY
+        share, error = total(slope * seen) / information, 1 / math.sqrt(information * len(ages))
+        margin = min(ERRORS * error, MAX_MARGIN * most)
+        low = max(margin, AGE_ERROR, error * (1 - most))
+        return float(most * (1 - fade(share, low, max((most - margin) / low, 1.5))))
+
     # If the draws began together, machines that go for a while take them only at some ages.
     beyond_s = np.ptp(ages) / max(len(ages) - 1, 1)
-    window = np.floor(ages.min() - beyond_s), np.floor(ages.max() + beyond_s) + 1
-    edges = np.append(0, np.ceil(np.sqrt(np.sqrt(np.ldexp(1.0, np.arange(bands)))))).clip(*window)
-    older = np.append(np.bincount(band, each_life)[:0:-1].cumsum()[::-1], 0)
-    spent = np.clip(lives.seconds, edges[band], edges[band + 1]) - edges[band]
-    steady = older * np.diff(edges) + np.bincount(band, each_life * spent)
-    steady = steady / (total(steady) + TINY)
-    ending = np.bincount(_band(finished.seconds), each_end, bands) - steady
-    seen = np.bincount(_band(ages), None, bands) / len(ages) - steady
-    slope = ending / (steady + most / 2 * ending + TINY)  # of the log-likelihood, midway from none to `most`
-    information = total(slope * ending) + TINY
-    share, error = total(slope * seen) / information, 1 / math.sqrt(information * len(ages))
-    margin = min(ERRORS * error, MAX_MARGIN * most)
-    low = max(margin, AGE_ERROR, error * (1 - most))
-    share = most * (1 - fade(share, low, max((most - margin) / low, 1.5)))
+    start_s, end_s = np.floor(ages.min() - beyond_s), np.floor(ages.max() + beyond_s) + 1
+    share = share_if_machines_go(start_s, end_s)
+    if ages.min() - beyond_s > 1 + LATE * np.ptp(ages):  # they may have begun to go at that second's very end
+        share = min(share, share_if_machines_go(start_s + 1, end_s))
     if len(ages) >= WITNESSES:  # machines that go together take draws that began together at one age
         share *= 1 - fade(_spread(ages), ONE_AGE * _spread(finished.seconds[each_end > 0]) + TINY, 2.0)
     order = finished.seconds.argsort()

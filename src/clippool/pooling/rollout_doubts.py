@@ -21,7 +21,7 @@ def add_rollout_readings(interval: Interval) -> None:
         interval.clock_shift = fit.ages.if_clocks_are_true(fit.judge, fit.kept) - fit.correction.of_group
     if not (shared := fit.shared):
         return
-    if count(shared.is_thinned) and fit.judge.survey.settings.assignment != "random":
+    if count(shared.is_thinned | shared.is_censored) and fit.judge.survey.settings.assignment != "random":
         # A worker may have been given a rollout's own variant of each task, such as another prompt.
         kept, shift = np.where(fit.absurd, 0.0, np.maximum(fit.kept, fit.trust < 1)), -shared.shift
         if fit.ages and fit.ages.clocks:  # its stand-ins come back with the draws that they stand for

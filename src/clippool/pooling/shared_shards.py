@@ -167,7 +167,15 @@ class SharedShards:
         self._is_cut = self.cut_runners[self.shared.runner]
         self.shift, left = self._mean_of(~self._is_cut)
         self.is_thinned = self.is_shared & (left > 0) & (left < rollouts.reports.n)
-        self.is_dropped = suspects.is_convicted[self.owner] & (left == 0)  # nothing of it is anyone else's
+        # Others may have run all of a sound worker's shard. If they are all cut, it is emptied, and dropped.
+        # But a report that is timed whole stays for the age of its lost draw, and is censored there.
+        draws, rows = rollouts.draws, rollouts.reports.rows
+        is_handed_over = self.is_shared & (rollouts.sum(report, runner == self.owner[report]) == 0)
+        self.may_be_censored = is_handed_over & (draws.is_timed_whole & draws.was_cut_short)[rows]
+        self._may_be_emptied = is_handed_over & ~self.may_be_censored
+        self.is_censored = self.may_be_censored & (left == 0)
+        self.is_emptied = self._may_be_emptied & (left == 0) & ~self.cut_runners[self.owner]
+        self.is_dropped = self.is_emptied | (suspects.is_convicted[self.owner] & (left == 0))
 
     @property
     def is_mixed(self) -> bool:
@@ -287,6 +295,12 @@ class SharedShards:
         largest = np.zeros(self.rollouts.reports.count)
         np.maximum.at(largest, self._parts[0], 1.0 * self._sizes * self._touchable[self._parts[1]])
         return self._count(self._unsure) + np.minimum(2 * largest, self._count(self._touchable))
+
+    @property
+    def may_be_emptied(self) -> Mask:
+        """On some neighbour."""
+        found: Mask = self._may_be_emptied & (self.most_cut >= self.rollouts.reports.n)
+        return found
 
     def worst(self, cost: Floats) -> Floats:
         """By group: the most that the reports cost in all, whose cut rollouts differ on one neighbour."""

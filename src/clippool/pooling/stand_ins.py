@@ -109,11 +109,12 @@ class StandIns:
         )
         return found.in_order()
 
-    def after_cut(self, is_cut: Mask, loses_age: Mask, shift: Floats) -> "StandIns":
+    def after_cut(self, is_cut: Mask, loses_age: Mask, shift: Floats, is_all_cut: Mask) -> "StandIns":
         """These without the slots that are cut, which moves each report's mean by its `shift`.
 
         A cut worker's lost draws are its slow outcomes, so they lose their ages as its quick ones go. And a
-        draw that another worker lost stays censored, though its stand-in is cut.
+        draw that another worker lost stays censored, though its stand-in is cut. So does that of a report
+        that is timed whole and `is_all_cut`.
         """
         found, draws = copy(self), self.rollouts.draws.in_slots
         age_s = np.where(loses_age, np.minimum(draws.age_s, MIN_AGE_S * draws.is_censored), draws.age_s)
@@ -121,6 +122,9 @@ class StandIns:
         timed = found._read_timed()
         age, is_out = found.lost_at_s(timed.slot)[1], np.append(is_cut, False)[timed.slot]
         stays = is_out & ~timed.has_failed & (age > np.float32(MIN_AGE_S))
+        is_whole = is_all_cut[timed.report] & timed.was_cut_short
+        age = np.where(is_whole, self.rollouts.draws.lost_at_s[self.rollouts.reports.rows][timed.report], age)
+        age, stays = age.astype(np.float32), stays | is_whole
         timed = timed._replace(
             seconds=np.where(stays, age, timed.seconds),
             residual=np.where(stays, shift[timed.report], timed.residual),
