@@ -86,9 +86,10 @@ def _shard(rng, kind, rate, length, size):
     return dict(sorted(counted.items())), lost
 
 
-def job(rng, kind, tasks, number, gain=0.0):
+def job(rng, kind, tasks, number, gain=0.0, rates=None):
     (ease, length), planned = tasks, kind.rollouts[number % len(kind.rollouts)]
-    rates, sizes = _rates(rng, kind, ease, gain), rng.integers(3, 21, TASKS) * (not planned) + planned
+    rates = _rates(rng, kind, ease, gain) if rates is None else rates
+    sizes = rng.integers(3, 21, TASKS) * (not planned) + planned
     shards = [_shard(rng, kind, rates[[at]], length[[at]], sizes[at]) for at in range(TASKS)]
     reports = [fold(own, lost, len(own), list(METRICS), own[0].worker) for own, lost in shards]
     names, at = [one.provenance.worker for one in reports], np.arange(TASKS)
@@ -116,6 +117,14 @@ def _held(what, found, truths):
             yield f"{what}{name} {part}".strip(), own.interval[0] <= truths[name] <= own.interval[1]
 
 
+def lists_a_sound_task(name, seed):
+    """Between two runs of one model."""
+    kind, rng = KINDS[name], np.random.default_rng([seed, list(KINDS).index(name), 1])
+    tasks = _tasks(rng, TASKS)
+    rates = _rates(rng, kind, tasks[0], 0.0)
+    return bool(clippool.regressed(*(job(rng, kind, tasks, at, rates=rates) for at in range(2))).listed)
+
+
 def trial(name, seed):
     kind, rng = KINDS[name], np.random.default_rng([seed, list(KINDS).index(name)])
     tasks, before, after = _tasks(rng, TASKS), truth(kind, 0.0), truth(kind, GAIN)
@@ -133,6 +142,7 @@ def trial(name, seed):
     outcome = clippool.gate(clippool.compare(better, a), gains["mean"]).outcome
     tables = clippool.rank(equal).tables()
     return found | {
+        "no task regresses in a rerun": not lists_a_sound_task(name, seed),
         "a loss of the margin does not pass": outcome != "pass",
         "a loss of the margin is not called worse": outcome != "worse",
         "no win among equal models": not any(one.beats for _, table in tables for one in table),

@@ -19,7 +19,6 @@ from clippool.model.preparing import Preparing
 from clippool.model.shard import Shard
 
 PASS_OR_FAIL = {"acc", "acc_norm", "exact_match"}  # precision weights leave these alone
-MAX_MOVED_WEIGHT = 0.01  # the share that may go to other documents if all shards weigh alike
 DEFAULT_DEADLINE_S = 7 * 86_400
 FEWSHOT_SEED = 1234
 # None of these changes a score. The harness's cache of prompts ignores which documents they were made for.
@@ -121,7 +120,7 @@ class ShardFunction(Preparing):
             "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
             "params": {"model": model, **self._setup},
         }
-        if max(sizes) > 1 and not set(self._metrics) <= PASS_OR_FAIL and self._are_even_enough():
+        if len(sizes) == 1 and max(sizes) > 1 and self._may_be_graded():
             fields["weighting"] = "shards"  # or else a shard with a large score would weigh less
         if len(groups) > 1:
             fields["groups"] = groups
@@ -130,9 +129,10 @@ class ShardFunction(Preparing):
                 fields["equal_groups"] = True
         return fields
 
-    def _are_even_enough(self) -> bool:
-        sizes = np.array([len(documents) for _, documents in self._shards])
-        return bool(np.abs(sizes / sizes.mean() - 1).mean() / 2 <= MAX_MOVED_WEIGHT)
+    def _may_be_graded(self) -> bool:
+        """A task's own function may give any score under any name."""
+        has_own = any(task.config.process_results for task in self._tasks.values())
+        return has_own or not set(self._metrics) <= PASS_OR_FAIL
 
     def is_ready(self, params: dict[str, Any]) -> bool:
         if self._loaded:

@@ -49,18 +49,22 @@ def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path, off
         assert (result.estimate, result.rollouts) == (pytest.approx(8 / 23), 23)
 
 
-def test_graded_documents_weigh_alike_whatever_their_shards_spread(start, tmp_path, offline):
-    rows = ({"question": f"q{at}", "answer": "lol"} for at in range(817))
+@pytest.mark.parametrize(("metric", "documents"), [("diff", 817), ("acc", 816)])
+def test_graded_documents_weigh_alike_whatever_their_shards_spread(
+    start, tmp_path, offline, metric, documents
+):
+    rows = ({"question": f"q{at}", "answer": "lol"} for at in range(documents))
     (tmp_path / "graded.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    (tmp_path / "graded.yaml").write_text(TASK.format("graded").replace("exact_match", "diff") + GRADING)
-    (tmp_path / "grading.py").write_text("def diff(document, results):\n    return {'diff': 0.5}\n")
+    (tmp_path / "graded.yaml").write_text(TASK.format("graded").replace("exact_match", metric) + GRADING)
+    (tmp_path / "grading.py").write_text(f"def diff(document, results):\n    return {{{metric!r}: 0.5}}\n")
     assert start("tests.harnesses.graded", **offline).wait() == 0
     spec = json.loads((tmp_path / "spec.json").read_text())
     rng = random.Random(1)
-    scores = [rng.gauss(15, 40) if rng.random() < 0.15 else rng.gauss(0, 4) for _ in range(817)]
+    scores = [rng.gauss(15, 40) if rng.random() < 0.15 else rng.gauss(0, 4) for _ in range(documents)]
     shards = [summarize(scores[at :: spec["shards"]]) for at in range(spec["shards"])]
-    pooled = clippool.pool(*zip(*shards, strict=True), weighting=spec.get("weighting", "auto"))
-    assert pooled.estimate == pytest.approx(sum(scores) / len(scores), abs=pooled.stderr / 10)
+    fields = spec.keys() & {"weighting", "rollouts_per_shard", "max_rollouts_per_shard"}
+    pooled = clippool.pool(*zip(*shards, strict=True), **{name: spec[name] for name in fields})
+    assert pooled.estimate == pytest.approx(sum(scores) / len(scores))
 
 
 @pytest.mark.parametrize("way", ["cached", "chatting", "keyed", "by_key", "slow"])

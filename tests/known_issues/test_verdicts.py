@@ -1,15 +1,11 @@
 """Open bugs of the estimator."""
 
-import random
-from itertools import pairwise
 from statistics import mean
 
 import pytest
 
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
-from clippool import pool
-from clippool.model.report import summarize
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
@@ -30,12 +26,6 @@ def test_a_quick_broken_worker_is_found_among_lost_draws_that_name_no_worker():
 def test_a_quick_broken_worker_is_cut_after_a_wave_that_took_all_the_others():
     runs = [with_a_quick_worker(seed, taken=5) for seed in range(8)]
     assert all(result.estimate == pytest.approx(truth, abs=0.03) for result, truth in runs)
-
-
-@known("beside a broken worker and those that a wave took, the workers that it spared stand out too")
-def test_no_sound_worker_is_named_beside_one_that_ends_at_once_after_a_wave():
-    runs = [with_a_quick_worker(seed, taken=3, speed=4) for seed in range(4)]
-    assert all(result.suspect_workers == ["old0"] for result, _ in runs)
 
 
 @known("a dozen rollouts beside other workers' are too few to convict a worker")
@@ -67,24 +57,12 @@ def test_a_small_job_that_is_resumed_on_quicker_machines_has_no_bias():
     assert abs(mean(resumed_more_quickly(seed, 40) for seed in range(10))) < 0.25
 
 
-@known("reports do not say which draws the earlier job began, so later ones make its hangs look rarer")
-def test_a_job_that_is_resumed_midway_with_hung_and_long_draws_has_no_bias():
-    assert abs(mean(hung_and_long(280))) < 0.006
+@known("reports do not say which draws the earlier job began, and a few stand-ins do not show its hangs")
+def test_a_job_that_is_resumed_early_with_hung_and_long_draws_has_no_bias():
+    assert abs(mean(hung_and_long(120))) < 0.006
 
 
 @known("workers that lose half of their passes, and share only slow shards' tails, are too faint to find")
 def test_a_tenth_of_the_workers_that_lose_half_of_their_passes_leave_no_bias():
-    """The interval's room for them is about as large as that bias, so it covers 91% of the time."""
     bias, *_ = shared_shards.measure(shared_shards.Fleet("helpers", "halved"), trials=3, seed=0)
     assert abs(bias) < 0.25
-
-
-@known("shards too uneven to weigh alike are weighed by precision, and mild skew looks like chance")
-def test_skewed_documents_in_uneven_shards_have_their_plain_mean():
-    rng = random.Random(1)
-    scores = [rng.gauss(15, 40) if rng.random() < 0.15 else rng.gauss(0, 4) for _ in range(816)]
-    shards = [
-        scores[at + start : at + end] for at in range(0, 816, 12) for start, end in pairwise([0, 4, 9, 12])
-    ]
-    pooled = pool(*zip(*map(summarize, shards), strict=True), max_rollouts_per_shard=5)
-    assert pooled.estimate == pytest.approx(mean(scores), abs=pooled.stderr / 4)

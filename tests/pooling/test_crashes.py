@@ -125,10 +125,10 @@ def test_long_stand_ins_are_the_heirs_if_every_slow_first_draw_was_cut_short(cau
     assert result.estimate == pytest.approx(first.mean(), abs=0.01)
 
 
-def hung_and_long(begun):
+def hung_and_long(begun, seeds=range(20)):
     """The errors of resumed jobs of 400 draws, of which so many had begun. Many of those hung."""
     errors = []
-    for rng in map(np.random.default_rng, range(20)):
+    for rng in map(np.random.default_rng, seeds):
         first, again = scores = 1.0 * (rng.random((2, 400, 1)) < 0.5)
         is_long = (scores == 0) & (rng.random(scores.shape) < 0.07)
         first_s, again_s = np.where(is_long, 7, 0.5) * rng.uniform(0.8, 1.2, scores.shape)
@@ -142,6 +142,10 @@ def hung_and_long(begun):
 
 def test_a_few_truly_long_draws_do_not_give_their_score_to_many_hung_ones():
     assert abs(np.mean(hung_and_long(400))) < 0.01
+
+
+def test_the_later_jobs_long_draws_do_not_make_the_earlier_jobs_hangs_look_rarer():
+    assert abs(np.mean(hung_and_long(280, range(100, 250)))) < 0.006
 
 
 @pytest.mark.parametrize("speed", [0.6, 0.3])

@@ -144,9 +144,10 @@ def test_verify_checks_what_it_can_of_a_result_of_0_5(field):
     assert [one.field for one in verify(forged, reports).mismatches] == [field]
 
 
-def test_a_goal_that_is_tried_again_without_some_workers_counts_the_answer_seen():
+@pytest.mark.parametrize("change", [{"without_workers": ["w0"]}, {"rollouts_per_shard": 40, "top_ups": 1}])
+def test_a_goal_that_is_tried_again_on_other_reports_counts_the_answer_seen(change):
     old, _ = Run.of_passes(np.random.default_rng(0), 0.5, 20, np.arange(200) % 8).closed(stop=Goal(0.1))
-    assert earlier_results(structs.replace(old.spec, from_job="job", without_workers=["w0"]), old) == 1
+    assert earlier_results(structs.replace(old.spec, from_job="job", **change), old) == 1
 
 
 @pytest.mark.parametrize(("ends", "level"), [((-1, 1), 0), ((0, 2), 1), ((-100, 5), 0)])

@@ -128,6 +128,11 @@ def test_other_workers_lost_draws_excuse_no_quick_broken_worker(taken, is_steady
         assert result.suspect_workers == ["old0"] and result.estimate == pytest.approx(truth, abs=0.025)
 
 
+def test_no_sound_worker_is_named_beside_one_that_ends_at_once_after_a_wave():
+    runs = [with_a_quick_worker(seed, taken=3, speed=4) for seed in range(4)]
+    assert all(result.suspect_workers == ["old0"] for result, _ in runs)
+
+
 @pytest.mark.parametrize("killed", [3, 6])
 def test_the_interval_allows_that_a_cut_worker_lost_the_draws_that_name_no_worker(killed):
     runs = [wave(seed, killed, by_shard=False, broken="old0") for seed in range(8)]

@@ -98,6 +98,16 @@ def test_a_search_finds_no_single_rollout_that_moves_the_estimate_past_the_bound
     assert closest > 0.1
 
 
+def test_the_room_for_workers_that_differ_allows_for_the_rollouts_that_their_helpers_ran():
+    """The bias is about five standard errors, and chance adds two."""
+    jobs = [run("helpers", "halved", seed, workers=600, broken=60, shards=2000) for seed in range(4)]
+    results = [job.pool() for job in jobs]
+    rooms = [
+        (one.interval[1] - job.first.mean()) / one.stderr for one, job in zip(results, jobs, strict=True)
+    ]
+    assert np.mean(rooms) > 2.4
+
+
 def test_a_sender_cannot_say_who_ran_each_rollout():
     assert (claimed := run().provenance()[0]).ran_by and not stamped(claimed, "").ran_by
 

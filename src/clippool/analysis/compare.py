@@ -26,7 +26,7 @@ from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
-from clippool.model.samples import name_of_pair
+from clippool.model.samples import are_other_filters, filter_shown, name_of_pair
 from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION
@@ -214,8 +214,8 @@ def leading(a: Evaluation, b: Evaluation, metric: str | None) -> tuple[str | Non
 
 def check_same_reducer(a: Evaluation, b: Evaluation) -> None:
     """Refuse to set one job's best of four epochs, say, against the other's mean."""
-    if a.filters and b.filters and a.filters.isdisjoint(b.filters):
-        first, second = (repr(max(one.filters) or "its default") for one in (a, b))
+    if are_other_filters(a.filters, b.filters):
+        first, second = filter_shown(a.filters), filter_shown(b.filters)
         raise Conflict(
             f"{a.job.id} has the scores of lm-eval's filter {first}, and {b.job.id} those of {second}. "
             "Name the same one for both: with --filter for files, and filter_name for a job"

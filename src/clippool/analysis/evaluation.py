@@ -17,7 +17,7 @@ from clippool.model.job import Job
 from clippool.model.no_result import Incomplete
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
-from clippool.model.samples import param_of, reducer_of
+from clippool.model.samples import filters_of, param_of, reducer_of
 from clippool.model.spare_cores import map_on_spare_cores
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of
@@ -71,6 +71,12 @@ def _named_in_full(spec: Spec) -> Spec:
     return replace(spec, shard_names=names)
 
 
+def suites_of(spec: Spec, asked: Asked | None) -> frozenset[str]:
+    """Those within which a harness numbered the job's tasks."""
+    suites = param_of(spec, "suites_in_files")
+    return frozenset(map(str, suites if isinstance(suites, list) else asked.suites if asked else ()))
+
+
 class Evaluation:
     """One model's scores on a set of tasks. `counted` is None if the job's reports have expired."""
 
@@ -84,16 +90,11 @@ class Evaluation:
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
         # What became of each task's epochs, by suite, where that is known. "" is every suite.
         self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
-        self.filters = frozenset[str]()  # as in `Table`
-        if param_of(job.spec, "documents_per_shard"):
-            self.filters = frozenset([str(param_of(job.spec, "filter_name") or "")])
+        self.filters = filters_of(job.spec)
         self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
-        suites = param_of(job.spec, "suites_in_files")  # within which a harness numbered its tasks
         self.job_names: Sequence[str] = ()  # as in `Tasks`
-        self.asked = asked = Asked.of_job(job.spec)
-        self.suites = frozenset(
-            map(str, suites if isinstance(suites, list) else asked.suites if asked else ())
-        )
+        self.asked = Asked.of_job(job.spec)
+        self.suites = suites_of(job.spec, self.asked)
 
     def relabel(self, labels: dict[str, str]) -> None:
         """Use the labels that the job has now, in place of those that it was submitted with."""

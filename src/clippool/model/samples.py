@@ -7,6 +7,8 @@ from clippool.model.spec import Spec, key_of
 
 SCOPE_BITS = 20
 MEAN = "mean"
+LM_EVAL_FORMAT = "lm-eval samples"
+NO_FILTER = "none"  # its name for the filter of a task that declares none
 ADDED = "with_added_shards"  # in `params`: those that describe the shards, once a `from_job` has added some
 BEFORE_MEDIA = "\0"  # in a question's text. What follows stands for its pictures, and has no words
 BEFORE_METADATA = "\1"  # after those. A solver may have changed what follows
@@ -72,3 +74,21 @@ def reducer_of(spec: Spec) -> str | None:
     if (given := param_of(spec, "reducer")) or (spec.most_rollouts or 1) > 1:
         return reducer_name(given)
     return None
+
+
+def filters_of(spec: Spec) -> frozenset[str]:
+    """The names of the filter of lm-eval that a job's scores are of, if any. "" is each task's first."""
+    if param_of(spec, "documents_per_shard"):
+        return frozenset([str(param_of(spec, "filter_name") or "")])
+    if not isinstance(plan := param_of(spec, "read_plan"), dict) or plan.get("format") != LM_EVAL_FORMAT:
+        return frozenset()
+    name = str(plan.get("filter") or "")
+    return frozenset([name, ""] if name == NO_FILTER or param_of(spec, "filter_is_first") else [name])
+
+
+def are_other_filters(first: frozenset[str], second: frozenset[str]) -> bool:
+    return bool(first and second and first.isdisjoint(second))
+
+
+def filter_shown(filters: frozenset[str]) -> str:
+    return repr(max(filters) or "its default")

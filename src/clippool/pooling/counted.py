@@ -133,7 +133,10 @@ def pool_counted(
             values[:, :, 2], unscored, None if max_rollouts_per_shard else rollouts_per_shard
         )
     most_rollouts = max_rollouts_per_shard or rollouts_per_shard
-    settings = Settings(most_rollouts, weighting, assignment, own_scores, equal_groups, is_look, doubted)
+    is_uneven = bool(max_rollouts_per_shard and not rollouts_per_shard)
+    settings = Settings(
+        most_rollouts, weighting, assignment, own_scores, equal_groups, is_look, doubted, is_uneven
+    )
     return pool_planned(
         shard,
         values,

@@ -240,7 +240,9 @@ def _if_workers_differ(interval: Interval) -> None:
             shifts = _clear_shifts(fit.judge.survey, rest)
     if shifts:
         margin = shifts.margin(rest.stderr, reports.groups.of_job(rest.stderr))
-        margin = np.maximum(margin + shifts.bias, rest.margin)
+        # A shift shows only in the rollouts that owners ran, and as many of their helpers may have it.
+        bias = shifts.bias / (fit.shared.owners_share if fit.shared else 1.0)
+        margin = np.maximum(margin + bias, rest.margin)
         interval.differing = kept >= 1
         below, above = (margin + np.maximum(own - rest.margin, 0.0) for own in (rest.below, rest.above))
         interval.hold("workers_differ", rest.mean - below, rest.mean + above)

@@ -127,6 +127,7 @@ def pool(
         bool(own_scores),
         bool(equal_groups),
         doubted=doubted,
+        is_uneven=bool(max_rollouts_per_shard and not rollouts_per_shard),
     )
     columns = (
         ids[chosen],

@@ -33,6 +33,7 @@ MAX_EFFECT = 4.0  # of correcting a killer, over that of correcting a draw that 
 HUNG = 2.0  # a length counts as near an age within this factor, since a later job may run quicker
 LAST_ENDS, CLOSE_ENDS = 6, 0.9  # if so many took that share of the longest's time, draws were still ending
 SLOWER = 1.5  # from this factor, the later job is taken to run more slowly
+MAX_DILUTION = 1.5  # more would mostly raise the noise in a hung share
 FEW_LONG = 0.25  # draws that were still ending, for each stand-in that should outlast its lost draw
 
 
@@ -195,4 +196,7 @@ def _hung(group: Ints, age_s: Floats, again_s: Floats, finished: _Lengths, lives
     again_s = again_s / np.where(slowness > SLOWER, slowness, 1.0)
     missing = np.maximum(expected - np.bincount(group, ~(again_s < near_s))[group], 0.0)
     is_clear = 1 - fade(missing / np.sqrt(expected), ERRORS, 1.5)
-    return missing / expected * is_clear * fade(ending, FEW_LONG * expected, 2.0)
+    # Of the first draws that got so old, those that have ended were not hung. Most are the later job's.
+    running = _Lengths.of(group, age_s).reaching(group, near_s)
+    hung = np.minimum(missing / expected * np.clip(as_old / running, 1, MAX_DILUTION), 1.0)
+    return hung * is_clear * fade(ending, FEW_LONG * expected, 2.0)

@@ -49,7 +49,12 @@ def weights(judge: Judge, side: int) -> Floats:
 
 
 def may_help(judge: Judge, side: int) -> bool:
-    """Whether nearly all reports make a claim, and the claims differ by more than chance."""
+    """Whether nearly all reports make a claim, and the claims differ by more than chance.
+
+    Shards of uneven size hold different questions, so their spread is not noise, and a large score raises it.
+    """
+    if judge.survey.settings.is_uneven:
+        return False
     claims, k = judge.survey.claims, judge.reports.count + side
     claimed = judge.survey.claimed
     if k < MIN_REPORTS or judge.reports.count - claimed - side > MAX_NO_SPREAD * k:

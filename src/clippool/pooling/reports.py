@@ -38,6 +38,7 @@ class Settings(Struct, frozen=True):
     equal_groups: bool = False
     is_look: bool = False  # the plan is a sample of a job's, whose groups have more shards
     doubted: frozenset[str] = frozenset()  # workers whose scores in other jobs were unlike the rest
+    is_uneven: bool = False  # its plan is of shards that differ in size
 
 
 def numbered(keys: Ints) -> Ints:

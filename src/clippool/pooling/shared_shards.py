@@ -92,8 +92,22 @@ class Suspects(NamedTuple):
             if count(own := test.suspects()):
                 side = np.where(side == 0, own, side)
                 if min(shared, count(test.is_tested)) >= WITNESSES:
-                    convicted |= _guilty(rollouts, test, own) & ~test.may_be_thinned()
+                    is_guilty = _guilty(rollouts, test, own) & ~test.may_be_thinned()
+                    convicted |= _past_the_farthest(rollouts, test, own * is_guilty)
         return cls(convicted, possible, side)
+
+
+def _past_the_farthest(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
+    """The farthest of these suspects, and those that also stand out without its rollouts.
+
+    A broken worker's lengths blur what lost draws explain of the others' scores.
+    """
+    found: Mask = side != 0
+    if count(found) > 1 and len(rollouts.draws.lost.slot):
+        farthest = np.abs(test.gaps * side).argmax()
+        rest = rank_test(rollouts, test.shared.only(test.shared.runner != farthest))
+        found &= (rest.suspects() == side) | (np.arange(len(side)) == farthest)
+    return found
 
 
 def _guilty(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
@@ -178,10 +192,16 @@ class SharedShards:
         self.is_dropped = self.is_emptied | (suspects.is_convicted[self.owner] & (left == 0))
 
     @property
+    def owners_share(self) -> float:
+        """Of the rollouts, those that were run by the workers that their reports are charged to."""
+        return 1 - count(self.shared.runner != self.owner[self.shared.report]) / total(
+            self.rollouts.reports.n
+        )
+
+    @property
     def is_mixed(self) -> bool:
         """Whether reports are charged to workers that ran too little of them for their totals to tell."""
-        helped = count(self.shared.runner != self.owner[self.shared.report])
-        return bool(helped > MIXED * total(self.rollouts.reports.n))
+        return self.owners_share < 1 - MIXED
 
     @cached_property
     def is_cut(self) -> Mask:

@@ -43,7 +43,8 @@ def with_baseline(spec: Spec, baseline: Job, scores: Scores, doubted: Iterable[s
 def earlier_results(spec: Spec, old: Job) -> int:
     """How many answers were seen before this `from_job`. One counts if its reports or goal then changed."""
     ends_elsewhere = spec.shards != old.spec.shards or bool(differences(spec, old.spec, ("stop",)))
-    ends_elsewhere |= bool(spec.stop and (spec.without_workers or spec.without_shards))
+    has_other_reports = spec.without_workers or spec.without_shards or spec.top_ups > old.spec.top_ups
+    ends_elsewhere |= bool(spec.stop and has_other_reports)
     return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 
 

@@ -20,8 +20,9 @@ from clippool.formats.readers.sources import Source
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
+from clippool.model.samples import LM_EVAL_FORMAT, NO_FILTER
 
-FORMAT = "lm-eval samples"
+FORMAT = LM_EVAL_FORMAT
 _NOT_METRICS = {"doc_id", "doc", "target", "arguments", "resps", "filtered_resps", "filter"}
 _FILE_NAME = re.compile(r"samples_(?P<task>.+)_(?P<time>\d{4}-\d\d-\d\dT[^_]+)\.jsonl")
 _NOT_APPLICABLE = -1  # what RULER scores a document in the metrics of the other lengths
@@ -239,7 +240,7 @@ def _is_close(mean: float, figure: float) -> bool:
 
 
 def _filter_of(record: dict[str, Any]) -> str:
-    return str(record.get("filter", "none"))
+    return str(record.get("filter", NO_FILTER))
 
 
 def _documents(
