@@ -1,14 +1,19 @@
 """Two evaluations that differ in more than their scores, or that lack some."""
 
 import json
+from contextlib import nullcontext
+from functools import partial
 from itertools import product
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.sweeps import evaluation
-from clippool import Conflict, compare, gate, pool, rank, read_files, regressed
+from clippool import Conflict, Invalid, compare, formats, gate, pool, rank, read_files, regressed
+from clippool.formats.running import fitting
 from clippool.model.provenance import Provenance
+from clippool.model.spec import Spec
 from tests.commands import as_csv, as_json, run
 
 
@@ -172,14 +177,40 @@ def test_far_scores_that_most_workers_show_are_believed(table):
     assert table("a", "task_id,rollout,worker,score", rows).result.interval[0] > 0.1
 
 
-def test_scores_of_two_filters_are_never_compared(tmp_path):
+@pytest.fixture
+def two_filters(tmp_path):
     records = (
         {"doc_id": at, "resps": [], "filter": name, "metrics": ["acc"], "acc": int(at < passes)}
         for name, passes in (("strict", 2), ("flexible", 6))
         for at in range(8)
     )
     (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, records)))
-    files = [read_files(path, filter_name=name, metrics="acc") for name in (None, "strict", "flexible")]
+    return path
+
+
+def test_a_job_that_stores_files_keeps_their_filter(two_filters):
+    def read(name):
+        source = formats.Source("samples.jsonl", partial(two_filters.open, "rb"))
+        return formats.read([source], formats.Rules(metrics=("acc",), filter_name=name))
+
+    specs = {}
+    for name in None, "strict", "flexible":
+        fields = read(name).spec_fields()
+        fields |= fitting.fields_for_parts(read(name), fields)
+        specs[name] = msgspec.convert(fields | {"deadline_s": 1}, Spec)
+    for first, second in product(specs, repeat=2):
+        jobs = [evaluation("job", np.eye(8)[:, :1], params=specs[name].params) for name in (first, second)]
+        is_same = (first == "flexible") == (second == "flexible")
+        with nullcontext() if is_same else pytest.raises(Conflict, match="filter"):
+            compare(*jobs, paired=False)
+        with nullcontext() if is_same else pytest.raises(Invalid, match="filter"):
+            fitting.fit(read(first), specs[second], None, False)
+
+
+def test_scores_of_two_filters_are_never_compared(two_filters):
+    files = [
+        read_files(two_filters, filter_name=name, metrics="acc") for name in (None, "strict", "flexible")
+    ]
     jobs = [
         evaluation(f"job-{name}", np.eye(8)[:, :1], params={"documents_per_shard": 1, "filter_name": name})
         for name in (None, "strict", "flexible")

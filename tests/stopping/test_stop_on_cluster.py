@@ -136,6 +136,11 @@ def test_an_unfit_baseline_or_heir_is_refused(client, name):
         submit(client, f"{name}-2", stop={"baseline": name})
     with pytest.raises(clippool.Invalid, match="has 2,000 shards"):
         submit(client, f"{name}-2", shards=500, stop=baseline(client, name))
+    strict, lenient = ({"documents_per_shard": 1, "filter_name": one} for one in ("strict", "lenient"))
+    send(client, old := submit(client, f"{name}-strict", params=strict)[0], range(SHARDS))
+    old.result(60)
+    with pytest.raises(clippool.Invalid, match="filter 'strict'"):
+        submit(client, f"{name}-2", params=lenient, stop={"baseline": old.id})
     with pytest.raises(clippool.Invalid, match="needs a value_range"):
         client.submit(f"{name}-2", from_job=name, value_range=None, stop={"half_width": 0.1})
     client.submit(f"{name}-unsized", shards=2000, deadline_s=600, value_range=(0, 1)).cancel()

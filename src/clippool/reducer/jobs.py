@@ -12,6 +12,7 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from clippool.analysis.baselines import check_same_tasks
 from clippool.model import limits
 from clippool.model.amendments import JobPlace, check_labels
 from clippool.model.cluster import Tuning
@@ -419,6 +420,7 @@ class Jobs:
     async def _with_baseline(self, spec: Spec, job_id: str, owner: str | None) -> Spec:
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
+        await self._offload(partial(check_same_tasks, spec, job_id, baseline.spec))
         doubted = self._state.doubts.in_job(baseline.owner, sources_in(reports := await self.counted(closed)))
         doubted |= self._state.rulings.barred_from(baseline.owner or owner).names
         rows, _, provenance = await self._offload(partial(for_pooling, baseline.spec, reports, closed.failed))

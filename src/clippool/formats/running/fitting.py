@@ -23,7 +23,7 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import metric_coverages
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in, ranges_of
-from clippool.model.samples import MEAN
+from clippool.model.samples import MEAN, NO_FILTER, are_other_filters, filter_shown, filters_of
 from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
@@ -60,6 +60,7 @@ class _Params(msgspec.Struct, omit_defaults=True):
     rollouts_in_files: _Sizes | None = None
     suites_in_files: tuple[str, ...] = ()  # of a harness whose ids only count, so that any other's would fit
     files_with_reruns: tuple[str, ...] = ()  # the fingerprints of logs that must be sent together
+    filter_is_first: bool = False  # the lm-eval filter that the plan names is also the default one
     files_read_with: _Options | None = None
 
 
@@ -120,6 +121,10 @@ def fields_for_parts(
     if reports.rollouts.table.has_reruns and len(sources) > 1:
         params.files_with_reruns = tuple(sorted({one.fingerprint() for one in sources})[:_MAX_TOGETHER])
     params.suites_in_files = numbered_suites(reports)
+    params.filter_is_first = "" in reports.rollouts.table.filters and reports.plan.filter not in (
+        None,
+        NO_FILTER,
+    )
     fields: dict[str, Any] = {"params": msgspec.json.decode(to_json(params))}
     fields["params"] |= questions.params_for(reports, params.suites_in_files)
     if len(reducers := set(reports.rollouts.table.reducers.values())) == 1 and MEAN not in reducers:
@@ -211,6 +216,11 @@ def fit(
         raise Invalid(
             "the log has other questions under its ids than the job's spec, as after a shuffle of samples "
             f"with no ids; {_ADVICE}. If they are the same, give all of it with --first-shard 0"
+        )
+    if are_other_filters(ours := reports.rollouts.table.filters, theirs := filters_of(spec)):
+        raise Invalid(
+            f"the files were read with lm-eval's filter {filter_shown(ours)}, and the job's spec with "
+            f"{filter_shown(theirs)}. Leave out --filter, or {_ADVICE}"
         )
     _check_groups(reports, spec, shards)
     if len(names := names_in_job(reports.metrics, spec)) == 1 and not _in_job(reports.metrics[0], names):
