@@ -38,7 +38,7 @@ Each cell is 16 jobs of 400 draws on the real scheduler, with a tenth lost on ei
 
 **The old bug was worse.** It is as large, holds at every length, and needs only a task that runs out of memory as it ends. The new one needs draws of under a second, and machines that each last 8 s or less.
 
-**No fix is possible in the first column.** Every death there comes before the next heartbeat, so all have the same age. Say that half of the draws pass and machines take a tenth, mostly the slow failures: 54% of the finished draws are then passes.
+**No fix is possible for deaths that come before their draws' first heartbeat,** as nearly all do in the first column. Nothing dates them. Say that half of the draws pass and machines take a tenth, mostly the slow failures: 54% of the finished draws are then passes.
 Or that 54% pass, and a tenth kill whatever their outcomes. The reports are the same, stand-ins included. Meeting halfway would put both off by 0.7.
 
 **Test.** `tests/pooling/test_crashes.py`, and `tests/known_issues/test_verdicts.py` for brief draws.

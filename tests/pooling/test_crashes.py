@@ -278,3 +278,17 @@ def test_a_majority_of_brief_draws_does_not_make_the_deaths_of_long_ones_pass_fo
     counted, seconds = np.where(is_lost := ages < first_s, (again, again_s), (first, first_s))
     result = pooled(counted, np.full(shape, ""), None, seconds, ages * is_lost, "died")
     assert result.estimate == pytest.approx(first.mean(), abs=0.003)
+
+
+@pytest.mark.parametrize("at_ends", [False, True])
+def test_the_deaths_of_long_draws_are_judged_though_brief_ones_take_most_of_the_time(at_ends):
+    def error(rng):
+        first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.97)
+        first_s, again_s = np.where(scores, 0.3, 6) * rng.uniform(0.85, 1.15, scores.shape)
+        ages = np.where(rng.random(shape) < 0.04, first_s, np.inf) if at_ends else rng.exponential(15, shape)
+        counted, seconds = np.where(is_lost := ages <= first_s, (again, again_s), (first, first_s))
+        result = pooled(counted, np.full(shape, ""), None, seconds, np.where(is_lost, ages, 0), "died")
+        return result.estimate - first.mean()
+
+    shape = 2000, 1
+    assert abs(np.mean([error(np.random.default_rng(seed)) for seed in range(10)])) < 0.001

@@ -28,7 +28,7 @@ ERRORS, MAX_MARGIN = 1.5, 0.4  # a share so near to none, or to the most that is
 AGE_ERROR = 0.05  # the share of killers that errors in the ages can feign
 ONE_AGE = 0.2  # of the spread of the lengths. From twice that, ages are not those of one moment
 LATE = 0.25  # of the time over which machines go. Deaths that begin at a lesser age are hardly late
-BRIEF_S = 0.5  # if most time goes to draws so brief, ages say nothing, so each death is taken for a killing
+BRIEF_S = 0.5  # if most time goes to such draws, and hardly any death is older, each is taken for a killing
 MAX_EFFECT = 4.0  # of correcting a killer, over that of correcting a draw that a machine took
 HUNG = 2.0  # a length counts as near an age within this factor, since a later job may run quicker
 LAST_ENDS, CLOSE_ENDS = 6, 0.9  # if so many took that share of the longest's time, draws were still ending
@@ -165,7 +165,8 @@ def _killers(lost: _Lengths, most: float, finished: _Lengths, lives: _Lengths) -
     order = finished.seconds.argsort()
     time_s = (each_end * finished.seconds)[order].cumsum()  # machines take draws in proportion to this
     usual_s = finished.seconds[order[time_s.searchsorted(time_s[-1] / 2)]]
-    return float(share + (most - share) * fade(usual_s, BRIEF_S, 1.5))
+    is_undated = fade(usual_s, BRIEF_S, 1.5) * fade(float(count(ages >= 1)), 1.0, WITNESSES)
+    return float(share + (most - share) * is_undated)
 
 
 def _effect_of_killers(stand_ins: StandIns) -> float:
