@@ -4,7 +4,7 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
 # Each test process may start a cluster of its own, so some cores are left for the nodes.
-TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(max(len(os.sched_getaffinity(0)) // 2, 2))")
+TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(max(len(os.sched_getaffinity(0)) * 3 // 8, 2))")
 PYTEST_OPTIONS := -n $(TEST_PROCESSES) --dist loadgroup --no-loadscope-reorder -ra $(MORE_OPTIONS)
 
 # Tests start thousands of processes, and numpy would start a thread for each core in every one.
