@@ -15,7 +15,7 @@ from lm_eval.evaluator_utils import get_sample_size
 from lm_eval.tasks import TaskManager
 
 from clippool.model.errors import Invalid
-from clippool.model.preparing import Preparing
+from clippool.model.preparing import Preparing, setting_up
 from clippool.model.shard import Shard
 
 PASS_OR_FAIL = {"acc", "acc_norm", "exact_match"}  # precision weights leave these alone
@@ -157,13 +157,14 @@ class ShardFunction(Preparing):
         results: Any = lm_eval.evaluate(
             self._loaded[shard.params["model"]], loaded, samples={name: list(documents)}, **self._options
         )
-        if others := [metric for metric in metrics if task.aggregation().get(metric) is not mean]:
-            raise Invalid(
-                f"{name} has the metrics {list(task.aggregation())}, and no mean named {others[0]!r}"
-            )
-        filters = list(dict.fromkeys(one["filter"] for one in results["samples"][name]))
-        if (chosen := self._filter or filters[0]) not in filters:
-            raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
+        with setting_up():
+            if others := [metric for metric in metrics if task.aggregation().get(metric) is not mean]:
+                raise Invalid(
+                    f"{name} has the metrics {list(task.aggregation())}, and no mean named {others[0]!r}"
+                )
+            filters = list(dict.fromkeys(one["filter"] for one in results["samples"][name]))
+            if (chosen := self._filter or filters[0]) not in filters:
+                raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
         scored = (one for one in results["samples"][name] if one["filter"] == chosen)
         return [{metric: float(one[metric]) for metric in metrics if metric in one} for one in scored]
 

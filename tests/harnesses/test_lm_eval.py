@@ -101,3 +101,22 @@ def test_shards_split_even_shuffled_documents_and_pair_only_with_the_same(start,
     assert names[0] == [f"easy/{at}" for at in range(12)]
     assert len({name for some in names for name in some}) == 12 + 3 + 2
     assert sorted(json.loads((tmp_path / "asked.json").read_text())) == sorted(f"q{at}" for at in range(12))
+
+
+MISSPELT = """
+import clippool, pytest
+from clippool.model.preparing import is_of_set_up
+from tests.harnesses.quiz import echoed
+
+run = echoed("echo", filter_name="nome")
+with pytest.raises(clippool.Invalid, match="has the filters") as raised:
+    run(clippool.Shard("job", 0, 0, run.spec("echo")["params"], (0,)))
+assert is_of_set_up(raised.value)
+"""
+
+
+def test_a_misspelt_filter_is_the_workers_error(start, tmp_path, offline):
+    (tmp_path / "echo.jsonl").write_text(json.dumps({"question": "q", "answer": "a"}))
+    (tmp_path / "echo.yaml").write_text(TASK.format("echo"))
+    (tmp_path / "misspelt.py").write_text(MISSPELT)
+    assert start("misspelt", **offline).wait() == 0
