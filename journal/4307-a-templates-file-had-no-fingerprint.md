@@ -6,7 +6,9 @@ Found by an independent test of the connectors, run by a model: `clients-resume-
 
 **Cause.** A log has only the path of a template's file, so neither its text nor the metadata that it names was hashed. And any text that began with a slash, as a comment in C does, passed for a path.
 
-**Fix.** `inputs` also covers the files that solvers and scorers take as templates. A text with a space or a star is a path only if it exists. Other tasks keep their hashes.
+**Fix.** `inputs` also covers the local files that solvers and scorers take as templates. A text with a space or a star is a path only if it exists. Other tasks keep their hashes.
+
+**What failed.** Reading them with Inspect's `resource`. An independent test of this fix, run by a model, found that a solver's `url_template` was then fetched (`again-tasks-url-template-is-fetched`). So a template in a bucket still has no fingerprint.
 
 **Cost.** A run of 0.14 that has such a file or text is refused when it is resumed. The error says what to pass if nothing has changed.
 

@@ -11,6 +11,7 @@ from inspect_ai.solver import prompt_template
 import clippool.inspect
 from clippool import Conflict, Invalid, compare
 from clippool.formats import Rules
+from clippool.inspect.fingerprint import templates_in_files
 from clippool.inspect.plan import Plan
 from tests.harnesses.test_inspect_options import once_ready
 
@@ -66,6 +67,13 @@ def test_the_inputs_hold_a_templates_file_and_metadata_that_only_begins_like_a_p
     assert inputs(text, "/tmp/a") == inputs(text, "/tmp/b", "moved.txt")
     changed = [inputs(text, about) for about in ("a", "b", "/* a */", "/* b */")]
     assert len({*changed, inputs(f"{text}!", "a"), inputs(text, "a", graded_by="{answer}!")}) == 6
+
+
+def test_a_url_is_never_read_as_a_template(tmp_path):
+    (page := tmp_path / "page").write_text("it varies")
+    assert templates_in_files([{"params": {"url_template": page.as_uri(), "template": str(page)}}]) == [
+        "it varies"
+    ]
 
 
 def test_two_jobs_with_one_pilot_do_not_pair_other_questions(run, client, name):

@@ -12,7 +12,6 @@ from typing import Any
 from inspect_ai._util.answer import answer_character
 from inspect_ai._util.registry import has_registry_params, registry_params
 from inspect_ai.dataset import Sample
-from inspect_ai.util import resource
 
 from clippool.formats.readers import inspect_tasks
 from clippool.formats.readers.inspect_metrics import Log
@@ -72,12 +71,16 @@ def of_inputs(samples: dict[str, Sample], in_prompts: set[str], templates: list[
 
 
 def templates_in_files(value: Any) -> list[str]:
-    """The texts of those that these arguments name. A log has only their paths."""
+    """The texts of the local ones that these arguments name. A URL may be a pattern, and is not fetched."""
     if isinstance(value, dict):
         named = [one for key, one in value.items() if key.endswith("template") and isinstance(one, str)]
-        texts = [text for one in named if (text := resource(one)) != one]
+        texts = [Path(one).read_text("utf-8", "replace") for one in named if _is_readable(one)]
         return texts + templates_in_files([*value.values()])
     return [text for one in value for text in templates_in_files(one)] if isinstance(value, list) else []
+
+
+def _is_readable(path: str) -> bool:
+    return os.path.isfile(path) and os.access(path, os.R_OK)
 
 
 def media_of(sample: Sample) -> list[Any]:
