@@ -10,4 +10,9 @@
 
 **Not chosen.** Keying each report by its question: a reworded prompt would then pair with nothing.
 
-**Test.** `test_logs_that_are_stored_as_jobs_pair_by_what_they_ask`, in `tests/analysis/test_inspect_sides.py`.
+An independent test of this fix, run by a model, found two faults in it.
+
+- Stored logs whose texts repeat all had one fingerprint, and paired by place (`again-tasks-stored-logs-pair-by-place`). It now covers what is described, and the ids.
+- Stored logs whose solver wrote their metadata were refused (`again-tasks-stored-agent-logs-unpaired`). Unlike fingerprints show nothing there.
+
+**Tests.** `test_logs_that_are_stored_as_jobs_pair_by_what_they_ask`, in `tests/analysis/test_inspect_sides.py`, and two in `test_asked.py`.

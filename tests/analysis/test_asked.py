@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from clippool.analysis.asked import KEY_SHIFT, Asked, are_other_questions
-from clippool.model.samples import BEFORE_MEDIA
+from clippool.model.samples import BEFORE_MEDIA, BEFORE_METADATA
 from clippool.model.spec import Spec, key_of
 
 SIZE, REWORDED = 60, "Think first, and give only the answer. "
@@ -116,3 +116,21 @@ def test_logs_of_one_text_pair_only_with_the_same_pictures():
 def test_a_log_that_has_only_the_start_of_a_late_question_pairs_with_its_job():
     texts = [prose(at, 400 if at == 150 else 10) for at in range(200)]
     assert not are_other(job(texts), log([text[:1000] for text in texts]))
+
+
+def stored(texts, first_id=1):
+    params = {"questions": log(texts).described((), False, is_log=True)}
+    names = [str(first_id + at) for at in range(len(texts))]
+    return Asked.of_job(Spec(len(texts), 60, params=params, shard_names=names))
+
+
+def test_stored_logs_whose_texts_repeat_are_the_same_only_with_the_same_texts_and_ids():
+    first, others = ([prose(start + at % 150, 10) for at in range(300)] for start in (0, 150))
+    assert stored(first).is_surely(stored(first))
+    for other in stored(others), stored(first, 301):
+        assert not stored(first).is_surely(other) and stored(first).keys[-1] != other.keys[-1]
+
+
+def test_stored_logs_whose_solver_wrote_their_metadata_are_not_of_other_questions():
+    first, second = ([f"Go.{BEFORE_MEDIA}{BEFORE_METADATA}{run}{at}" for at in range(SIZE)] for run in "ab")
+    assert not are_other(stored(first), stored(second))

@@ -111,7 +111,7 @@ class Asked(NamedTuple):
             param = msgspec.convert(param_of(spec, PARAM), _Param)
             described = list(_DESCRIPTION.iter_unpack(param.first))
         if param.is_of_log:
-            samples: object = f"{spec.shards} in a log:{param.digest}"
+            samples: object = f"{spec.shards} in a log:{key_of(ascii((param, spec.shard_names)))}"
         elif not re.fullmatch(r"\d+:\w{16}", str(samples := param_of(spec, "samples"))):
             return None
         keys = (key_of(str(samples)) >> KEY_SHIFT) + np.arange(spec.shards)
@@ -141,7 +141,7 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
         return True
     if words := [pair for x, y in changed if all(pair := (first.of(x), second.of(y)))]:
         return _are_unlike(words)
-    if a.fingerprint and b.fingerprint:
+    if a.fingerprint and b.fingerprint and not any(one.is_of_log and one.may_vary for one in (a, b)):
         sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
         return bool(changed) or (bool(i) and len(sizes) == 1 and a.fingerprint != b.fingerprint)
     # A job and a log hash their pictures in different ways.
