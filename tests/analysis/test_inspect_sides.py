@@ -1,7 +1,7 @@
 """Questions about logs that the real Inspect AI writes here."""
 
 import shutil
-from itertools import product
+from itertools import permutations, product
 
 import inspect_ai
 import numpy as np
@@ -95,6 +95,24 @@ def test_logs_that_are_stored_as_jobs_pair_by_what_they_ask(log, cluster, client
     submit(f"{name}-others", others)
     with pytest.raises(Conflict, match="different tasks"):
         compare(stored, store(f"{name}-others", others))
+
+
+def test_a_stored_log_is_carried_on_with_more_samples(log, cluster, client, name, tmp_path):
+    for id, size, options in (name, 5, []), (f"{name}-all", 10, ["--from", name]):
+        (spec := tmp_path / "spec").write_text(
+            run("pool", path := log(questions=range(size)), "--print-spec")[1]
+        )
+        assert run("submit", id, "--spec", spec, "--deadline-s", 600, *options, env=cluster.env())[0] == 0
+        assert run("report", path, "--job", id, env=cluster.env())[0] == 0
+        assert len(client.job(id).result(timeout=60).counted) == size
+
+
+def test_two_tasks_of_the_same_questions_are_reported_one_at_a_time(log, cluster, client, name, tmp_path):
+    wordless = [" ".join(order) for order in permutations("1234")][:10]
+    paths = [log(questions=wordless, name=task) for task in ("plain", "cot")]
+    (spec := tmp_path / "spec").write_text(run("pool", *paths, "--print-spec")[1])
+    assert run("submit", name, "--spec", spec, "--deadline-s", 600, env=cluster.env())[0] == 0
+    assert [run("report", path, "--job", name, env=cluster.env())[0] for path in paths] == [0, 0]
 
 
 def test_samples_with_no_ids_pair_by_what_they_ask(log):

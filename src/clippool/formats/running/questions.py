@@ -6,6 +6,7 @@ import numpy as np
 
 from clippool.analysis.asked import KEY_SHIFT, PARAM, Asked, are_other_questions
 from clippool.formats.running.reports import FileReports
+from clippool.model.samples import ADDED
 from clippool.model.spec import Spec, key_of
 
 
@@ -30,7 +31,7 @@ def params_for(reports: FileReports, suites: tuple[str, ...]) -> dict[str, objec
     if not any(map(str.isdecimal, ids)) or not (asked := _of_log(reports)):
         return {}
     has_own_ids = not all(id.isdecimal() and 0 < int(id) <= max(asked.counted_to, len(ids)) for id in ids)
-    return {PARAM: asked.described(suites, has_own_ids, is_log=True)}
+    return {ADDED: {PARAM: asked.described(suites, has_own_ids, is_log=True)}}
 
 
 def asks_others(reports: FileReports, spec: Spec) -> bool:
@@ -39,7 +40,8 @@ def asks_others(reports: FileReports, spec: Spec) -> bool:
         return False
     if len(own.keys) > spec.shards:
         return False
-    shards = np.flatnonzero(own.keys)
+    if len(shards := np.flatnonzero(own.keys)) < spec.shards:
+        stored = stored._replace(marks={}, may_vary=True)  # those and the keys rest on the other samples too
     _, i, j = np.intersect1d(stored.keys, own.keys, return_indices=True)
     has_moved = 2 * np.count_nonzero(i != j) > min(stored.known, own.known)
     return (has_moved and not stored.has_own_ids) or are_other_questions(stored, own, (shards, shards))
