@@ -8,6 +8,6 @@
 
 **Fix.** It also keeps them once a node is given up.
 
-**Still open.** If most disks are put back from copies and no command is needed, nothing tells the writer. It would have to compare each result with its pieces, which is not built. `tests/known_issues/test_backups.py` shows that.
+**Still open.** If most disks are put back from copies and no command is needed, nothing tells the writer. Nor does it if the node is taken back before the writer's next round, as an independent test of this fix showed (`again-calls-returned-node-hides-recovery`). It would have to compare each result with its pieces, which is not built. `tests/known_issues/test_backups.py` shows that.
 
 **Test.** As in [4501](4501-a-new-writer-dropped-forgotten-reports.md).
