@@ -10,6 +10,8 @@ That dates from before single rollouts, with which an open shard counts at the d
 **Fix.** A shard whose scores are all saved stays open, and only its running draws are listed. Such a job now closes by `deadline`, and not up to 10 s sooner by `all_shards`.
 With a goal, under `replicate:2` and held, its estimate and interval were the same as before, and the `from_job` ran the four rollouts.
 
+That first left out a shard in which a finished copy waited for its first draw, as an independent test of the change, run by a model, showed (`again-draws-copy-closes-shard-at-deadline`). Only that first draw is now stopped, so the copy counts and the shard stays open.
+
 A shard that is saved whole is still reported short. A `from_job` keeps that report, unless `without_shards` names it.
 
 **Test.** `tests/scheduler/test_last_call.py`.

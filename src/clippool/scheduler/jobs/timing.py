@@ -422,6 +422,10 @@ class Timer:
         """A shard whose scores are all saved stays open, so that a `from_job` would run the rest."""
         shards = self._job.shards
         for shard in (each for each in some if shards.open.get(each.index) is each):
+            for attempt in list(shard.live) if shard.uncounted and shards.saves_singly else ():
+                if not shard.uncounted.isdisjoint(shard.awaited(attempt)):  # so a finished copy stands in
+                    shards.stop(attempt, "overdue", self._now)
+            self._job.count(shard)
             if not (shard.uncounted or shard.whole):
                 self._save_running_as_lost([shard])
                 continue
