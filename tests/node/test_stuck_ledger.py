@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import contextlib
+import math
 import os
 import shutil
 import signal
@@ -245,6 +246,20 @@ def test_an_empty_member_also_tries_the_members_of_a_log_from_before_a_fence(spa
     )
     spare._failed_runs = failed_runs
     assert [node.name for node in asyncio.run(spare._plan_start()).members] == listed
+
+
+def test_an_empty_member_also_tries_the_members_of_a_log_from_before_a_seat_moved(spare):
+    first, second, _, own = nodes = [replace(node, ledger=True) for node in spare._config.nodes]
+    roster = Roster(9, [first, second, own], fenced={"n3": 8})
+    spare._folder.remember(nodes=nodes, roster=roster)
+    reports = {node.name: MemberReport(roster=roster) for node in nodes}
+    reports["n1"] = MemberReport(roster=roster, position=(2, 5), committed=5, claimed=True)
+    spare._reports = mock.AsyncMock(return_value=reports)
+    spare._choose_etcd = mock.AsyncMock(return_value=None)
+    spare._forced_without, tried = ([], math.inf), []
+    for spare._failed_runs in range(3):
+        tried.append(sorted(node.name for node in asyncio.run(spare._plan_start()).members))
+    assert tried == [["n1", "n2", "n4"], ["n1", "n2", "n3", "n4"], ["n1", "n3", "n4"]]
 
 
 def test_amendments_of_many_jobs_at_once_take_about_a_transaction_each(tmp_path):

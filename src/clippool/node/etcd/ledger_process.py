@@ -9,6 +9,7 @@ import re
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from itertools import combinations
 from typing import Any, NamedTuple
 
 import msgspec
@@ -250,8 +251,9 @@ class LedgerProcess:
             self._folder.set_ledger_aside("its log has no readable entry of this ledger")
         else:
             self._cut_bad_tail(own)
-        if start is Start.RESUME and own.position == wal.NOTHING and self._failed_runs % 2:
-            launch = Launch([*launch.members, *self._unfenced_in_furthest_log()])
+        if start is Start.RESUME and own.position == wal.NOTHING:
+            lists = self._possible_members(launch.members)
+            launch = Launch(lists[self._failed_runs % len(lists)])
         if start is Start.FOUND:
             launch = Launch(launch.members, "new", self._begin_generation())
         others = (node for node in launch.members if node.name != self._node.name)
@@ -262,11 +264,19 @@ class LedgerProcess:
         )
         return launch
 
-    def _unfenced_in_furthest_log(self) -> list[Node]:
-        """An etcd with no log must list just its peer's members. Only a try shows if these are among them."""
-        known, furthest = self._folder.known, max(self._decided_on.values(), key=lambda one: one.position)
-        names = guard.unfenced_by(furthest, known.roster, self._nodes)
-        return [node for node in known.nodes if node.name in names]
+    def _possible_members(self, voters: list[Node]) -> list[list[Node]]:
+        """An etcd with no log must list just its peer's members, and only a try shows which those are.
+
+        A log from before a fence may have the fenced members, and may lack as many that took their seats.
+        """
+        known, reports = self._folder.known, self._decided_on
+        peer = max(reports, key=lambda name: reports[name].position)
+        names = guard.unfenced_by(reports[peer], known.roster, self._nodes)
+        if not (fenced := [node for node in known.nodes if node.name in names]):
+            return [voters]
+        others = [node for node in voters if node.name not in (self._node.name, peer)]
+        newcomers = [(), *combinations(others, len(fenced))]
+        return [voters, *([*(node for node in voters if node not in some), *fenced] for some in newcomers)]
 
     def _begin_generation(self) -> str:
         """What tells a new ledger from earlier ones. The other founders have it from the first's roster."""
