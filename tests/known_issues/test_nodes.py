@@ -35,6 +35,17 @@ def test_a_member_reboots_once_two_of_five_have_long_been_down():
     assert not isinstance(decide("n0", heard), Wait)
 
 
+@known("the empty member waits for the furthest log, and a fenced member never resumes")
+def test_recover_starts_a_ledger_whose_furthest_log_is_a_fenced_members():
+    roster, nodes = Roster(9, NODES[:2], fenced={"n2": 9}), ["n0", "n1", "n2"]
+    heard = {
+        "n0": MemberReport(roster=roster),
+        "n1": MemberReport(roster=roster, position=(2, 5), committed=5, claimed=True),
+        "n2": MemberReport(roster=roster, position=(2, 7), committed=7),
+    }
+    assert not all(isinstance(decide(name, heard, [], nodes), Wait) for name in ("n0", "n2"))
+
+
 @pytest.mark.integration
 @needs_helm
 @known("a rolling update of parallel pods begins with the last one, whether or not the others are ready")
