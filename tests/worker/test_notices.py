@@ -52,8 +52,8 @@ def test_a_sigterm_is_noticed_though_the_task_handles_it_on_its_event_loop():
 
 
 @pytest.mark.integration
-def test_a_witness_tells_of_each_sigterm_once_and_is_replaced_if_it_is_killed():
+def test_a_witness_tells_of_each_signal_once_and_is_replaced_if_it_is_killed():
     with closing(Witness()) as witness:
-        for number in signal.SIGTERM, signal.SIGKILL, signal.SIGTERM:
+        for number in signal.SIGTERM, signal.SIGKILL, signal.SIGTERM, signal.SIGINT:
             os.kill(witness._pid, number)
-            assert witness.take() == (number == signal.SIGTERM) and not witness.take()
+            assert witness.take() == (number != signal.SIGKILL) and not witness.take()

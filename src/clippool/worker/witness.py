@@ -1,7 +1,7 @@
-"""Shows a worker that a SIGTERM went to all of its processes, whatever the team's code did with its own.
+"""Shows a worker that a SIGTERM or SIGINT went to all of its processes, whatever the team's code did with it.
 
 A native library can take over the handler in the task's process, and `notice` then sees nothing. So the
-worker keeps one more child, the *witness*, which blocks SIGTERM and runs no team's code. A signal is pending
+worker keeps one more child, the *witness*, which blocks both and runs no team's code. A signal is pending
 there from the moment that it is sent, so the witness cannot answer too early.
 """
 
@@ -14,7 +14,7 @@ _PROGRAM = """
 import os, signal
 try:
     while os.read(0, 1):
-        has_come = signal.SIGTERM in signal.sigpending() and signal.sigwait([signal.SIGTERM])
+        has_come = [signal.sigwait([number]) for number in signal.sigpending()]
         os.write(0, b"1" if has_come else b"0")
 except ConnectionError:  # the worker was killed
     pass
@@ -34,11 +34,11 @@ class Witness:
                 os.environ,
                 file_actions=[(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)],
                 setpgroup=0,  # like a task's process, it misses a signal to the worker's group
-                setsigmask=[signal.SIGTERM],
+                setsigmask=[signal.SIGTERM, signal.SIGINT],
             )
 
     def take(self) -> bool:
-        """Whether a SIGTERM has come since the last call."""
+        """Whether either signal has come since the last call."""
         try:
             self._socket.send(b"?")
             answer = self._socket.recv(1)
