@@ -67,12 +67,18 @@ def test_one_scrape_per_node_adds_up_to_what_happened(own_cluster, scrape):
     assert sums["process_resident_memory_bytes", None] > 0
 
 
-@pytest.mark.parametrize(("silent_s", "count"), [(0, 0), (600, 1)])
-def test_the_second_replica_counts_a_job_only_if_the_first_stays_silent(silent_s, count, monkeypatch):
+@pytest.mark.parametrize(
+    ("silent_s", "runs", "count"), [(0, (7, 7), 0), (600, (7, 7), 1), (0, (7, 8), 1), (0, (0, 0), 1)]
+)
+def test_the_second_replica_counts_a_job_unless_the_first_had_only_stalled(
+    silent_s, runs, count, monkeypatch
+):
     async def close():
         summary = mock.Mock(status="cancelled")
         closed = mock.Mock(Closed, is_restored=False, summary=summary, accepted_ms=0, closed_ms=1, body=b"{}")
+        reducer.peers.heartbeats = {"a": mock.Mock(run_id=runs[0])}
         metrics._Closings(reducer, registry)._on_decided(1, closed)
+        reducer.peers.heartbeats = {"a": mock.Mock(run_id=runs[1])}
         await asyncio.sleep(0.02)  # timers fire in their order
 
     reducer, registry = mock.Mock(), CollectorRegistry()

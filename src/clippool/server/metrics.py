@@ -132,13 +132,21 @@ class _Closings:
         if isinstance(value, Closed) and not value.is_restored:
             reducers = self._reducer.replica.map.placement_of(key).reducers
             if next(filter(self._reducer.peers.is_live, reducers), None) == self._reducer.name:
-                earlier = reducers[: reducers.index(self._reducer.name)]
+                earlier = {
+                    name: self._run_of(name) for name in reducers[: reducers.index(self._reducer.name)]
+                }
                 delay_s = STALL_S if earlier else TALLY_DELAY_S
                 asyncio.get_running_loop().call_later(delay_s, self._tally, value, earlier)
 
-    def _tally(self, closed: Closed, earlier: Sequence[str]) -> None:
-        if any(self._reducer.peers.silent_for_s(name) < STALL_S for name in earlier):
-            return  # it is back, and counts the job itself
+    def _run_of(self, name: str) -> int:
+        heartbeat = self._reducer.peers.heartbeats.get(name)
+        return heartbeat.run_id if heartbeat else 0
+
+    def _tally(self, closed: Closed, earlier: dict[str, int]) -> None:
+        """`earlier` has the runs of the replicas before this one. A later run only copies the result."""
+        for name, run_id in earlier.items():
+            if run_id and run_id == self._run_of(name) and self._reducer.peers.silent_for_s(name) < STALL_S:
+                return  # it is back, and counts the job itself
         summary = closed.summary
         self._jobs.labels(summary.status).inc()
         self._duration.observe(max(closed.closed_ms - closed.accepted_ms, 0) / 1000)
