@@ -93,6 +93,17 @@ def test_a_deletion_reaches_what_damage_has_left_of_a_record(tmp_path, at, lost_
     assert list(opened(tmp_path).read_many([1, 2, 3])) == before != [None] * 3
 
 
+def test_parity_keeps_nothing_of_records_that_were_cut_off_whole(tmp_path):
+    (store := opened(tmp_path)).append(RECORDS[:1])
+    length = store.end
+    store.append(RECORDS[1:])
+    os.truncate(file := tmp_path / "data" / "00000000.data", length)
+    assert with_secret(tmp_path) == {"parity"}
+    assert not opened(tmp_path).intact and not with_secret(tmp_path)
+    overwrite(file, 4096, b"?" * 100)
+    assert list(opened(tmp_path).read_many([1])) == RECORDS[:1]
+
+
 def test_a_record_that_can_be_read_again_is_erased_only_with_its_own_job(tmp_path):
     opened(tmp_path / "sound").append(records := [Record(2, 1, 0, SECRET * 2**15), RECORDS[2]])
     store, file = damaged(tmp_path / "own", records, MARK_BYTES, 2**18)

@@ -134,11 +134,16 @@ class Parity:
             write()
 
     def cut(self, name: str, length: int) -> None:
-        """Drop the blocks of the stripes that a segment lost when it was cut to this length."""
-        size = len(_stripes(0, length)) * 2 * COPY_BYTES
-        with self._lock, suppress(FileNotFoundError):
-            if self._folder.read(name, size, 1):
-                self._folder.truncate(name, size)
+        """Keep nothing of what a segment lost when it was cut to this length. It mends no such bytes."""
+        last = (stripes := _stripes(0, length))[-1]
+        with suppress(OSError):
+            with self._lock:
+                if self._folder.read(name, size := len(stripes) * 2 * COPY_BYTES, 1):
+                    self._folder.truncate(name, size)
+                covers_more = any(last + block.size > length for block in self._copies(name, last))
+            if covers_more:
+                self.overwrite(name, last, length, lambda: None)
+                self.cover(name, last, length)
 
     def ends_at(self, name: str, size: int) -> bool:
         """Whether the segment is known to have been durable at just this size."""

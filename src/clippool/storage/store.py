@@ -214,6 +214,8 @@ class SegmentStore:
                 else:
                     lengths[number] = end
                     self._deferred.append(partial(self._save_table, number))
+                    if self._parity:
+                        self._deferred.append(partial(self._parity.cut, name, end))
             self._widen(number, table)
             self._note_gaps(number, table, lengths[number])
             if number in with_erased:
