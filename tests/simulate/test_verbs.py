@@ -36,7 +36,6 @@ def output_of(process):
     ],
 )
 def test_a_workload_passes_its_gates(cluster, args, jobs):
-    """A job's id has its seed, so no two runs on this cluster may share one."""
     summary = output_of(start("simulate", *args, *SMALL, "--per-job", cluster=cluster))
     assert summary["valid"]
     assert summary["jobs"] == len(summary["per_job"]) == jobs

@@ -1,0 +1,9 @@
+# Loads left doubts on the shared cluster
+
+**Found by** running one case of each test that uses the shared cluster, all in one process, so that each met what all the earlier ones had left.
+`test_compare_pairs_shards_and_leaves_out_a_liar` got a wide interval, and passed alone.
+
+**Cause.** The loads of `clippool simulate` name their workers `w0`, `w1` and so on, and some of those lie. The cluster goes on doubting them, as it should: after seven loads it doubted seven.
+Dozens of other tests report as `w0` to `w19`, and that one as `w1`. Whether they met a doubt depended on the load's seed, and on which process ran which test.
+
+**Fix.** Each test of `clippool simulate` has a cluster of its own.
