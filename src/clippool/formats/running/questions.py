@@ -26,9 +26,16 @@ def asked_in(reports: FileReports, by_row: list[str]) -> Asked:
 
 
 def params_for(reports: FileReports, suites: tuple[str, ...]) -> dict[str, object]:
-    """What a comparison needs of such a job, if its ids may only count the samples."""
+    """What a comparison needs of such a job, if its ids may only count the samples.
+
+    Several tasks' shards alternate, which would make their prompts pass for the samples' own words.
+    """
     ids = [name.rpartition("/")[2] for name in reports.names or ()]
-    if not any(map(str.isdecimal, ids)) or not (asked := _of_log(reports)):
+    if (
+        len(reports.rollouts.table.reducers) > 1
+        or not any(map(str.isdecimal, ids))
+        or not (asked := _of_log(reports))
+    ):
         return {}
     has_own_ids = not all(id.isdecimal() and 0 < int(id) <= max(asked.counted_to, len(ids)) for id in ids)
     return {ADDED: {PARAM: asked.described(suites, has_own_ids, is_log=True)}}
