@@ -3,6 +3,8 @@
 import asyncio
 import importlib
 import math
+import os
+import runpy
 import signal
 import time
 from contextvars import copy_context
@@ -200,12 +202,19 @@ def test_a_metric_with_no_declared_score_is_not_reduced_from_fewer_epochs(form, 
     assert outcome_of(form, make, on_error, metrics=["pass", "cost"]) == expected
 
 
+def run_a_new_file():
+    (path := Path(os.environ["AGENT_FOLDER"], "solution.py")).write_text("import no_such_package")
+    runpy.run_path(str(path))
+
+
 @pytest.mark.parametrize("form", ["RolloutFunction", "ShardFunction"])
 @pytest.mark.parametrize(
     ("grade", "expected"),
     [
         (lambda: importlib.import_module("no_such_package"), "the worker's"),
         (lambda: exec("import no_such_package"), "declared"),
+        (lambda: exec(compile("import no_such_package", "solution.py", "exec")), "declared"),
+        (run_a_new_file, "declared"),
         (lambda: int("ModuleNotFoundError: a tool printed this"), "declared"),
     ],
 )

@@ -1,7 +1,9 @@
 """What is kept of one run of one sample, and the one score to which a reducer takes several."""
 
 import math
+import os
 import re
+import time
 from collections.abc import Callable, Mapping
 from contextlib import nullcontext
 from typing import Any, NamedTuple, NoReturn
@@ -27,7 +29,8 @@ _REFUSED_KEY = re.compile(
     re.MULTILINE,
 )
 _IMPORT_ERRORS = "ModuleNotFoundError(", "ImportError(", "PackageNotFoundError("
-_IN_EXECUTED_TEXT = re.compile('File "<(?!frozen)')  # which the model may have written
+_FILE_OF_FRAME = re.compile(r'File "(?!<frozen)(.*)", line \d')
+_LOADED_AT = time.time()
 
 
 class Epoch(NamedTuple):
@@ -63,8 +66,15 @@ class Epoch(NamedTuple):
         return has_fault({"scores": reasons, "error": self.error}, scorer) or not self.numbers
 
 
+def _was_installed(path: str) -> bool:
+    """Code that is in no file, or in a newer one than this process, may be what the model wrote."""
+    return os.path.isfile(path) and os.path.getmtime(path) < _LOADED_AT
+
+
 def _is_of_worker(error: EvalError) -> bool:
-    lacks_package = error.message.startswith(_IMPORT_ERRORS) and not _IN_EXECUTED_TEXT.search(error.traceback)
+    lacks_package = error.message.startswith(_IMPORT_ERRORS) and all(
+        map(_was_installed, _FILE_OF_FRAME.findall(error.traceback))
+    )
     is_refused = _IN_MODEL_CALL.search(error.traceback) and _REFUSED_KEY.search(error.traceback)
     return lacks_package or bool(is_refused or _OF_THE_WORKER.search(error.traceback))
 
