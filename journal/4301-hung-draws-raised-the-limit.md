@@ -11,6 +11,9 @@ Found by an independent test of lost draws, run by a model: `third-draws-timed-o
 That alone would score zeros for as long as a provider stays a hundred times as slow. So time-outs count as lengths once four have come with no finished draw among them, and the last began after the first had ended.
 Without the four, two hangs in a row on one slot raised the limit.
 
-**Cost.** In virtual time, with 8 slots whose draws all slowed from 1 s to 100 s, 14 of 400 got the declared score, where 6 did before. A rare outcome that truly outlasts the limit now gets that score every time, as the manual says. Before, only the first 1% did.
+**A regression.** An independent test of this fix, run by a model, found that a slow outcome of a third of the draws then scored 0 every time (`again-draws-common-long-draws-score-zero`).
+The limit is patient while over a tenth of the draws are long, but only running ones were counted, and the slots cap those. The stopped ones now count too, so at most about a tenth are stopped.
+
+**Cost.** In virtual time, with 8 slots whose draws all slowed from 1 s to 100 s, 14 of 400 got the declared score, where 6 did before. An outcome of under a tenth of the draws that truly outlasts the limit now gets that score every time, as the manual says. Before, only the first 1% did.
 
 **Tests.** `tests/scheduler/test_hung_scores.py`.

@@ -46,10 +46,19 @@ def test_a_later_scheduler_still_learns_from_long_failures():
 
 def test_two_hangs_in_a_row_on_one_slot_are_no_slowing():
     def draw(fleet, _):
-        return 1.0, HANG_S if fleet.rollouts in (10, 11, 20) else 1
+        return 1.0, HANG_S if fleet.rollouts in (40, 41, 50) else 1
 
-    fleet, job = started(draw, 30, slots=[1])
+    fleet, job = started(draw, 60, slots=[1])
     assert fleet.run(until=300) and zeros(job) == 3
+
+
+@pytest.mark.parametrize(("slots", "quick", "shards"), [(2, 0, 24), (32, 400, 592)])
+def test_a_common_slow_outcome_gets_the_declared_score_only_in_its_first_wave(slots, quick, shards):
+    def draw(fleet, _):
+        return 1.0, 68 if fleet.rollouts > quick and not fleet.rollouts % 3 else 0.2
+
+    fleet, job = started(draw, shards, slots=[slots])
+    assert fleet.run() and len(job.reports) == shards and zeros(job) <= slots
 
 
 def test_the_limit_still_grows_once_all_draws_have_slowed():

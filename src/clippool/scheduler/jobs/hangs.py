@@ -1,5 +1,8 @@
 """The time limit on a draw. Nothing tells a hang from a long draw, so a learnt limit is generous."""
 
+import math
+from collections import deque
+
 from clippool.model.spec import Spec
 from clippool.scheduler.jobs.lengths import Usual
 from clippool.scheduler.messages import PATIENCE
@@ -11,16 +14,31 @@ FEW_DRAWS, FEW_SHARE = 2, 0.1
 MIN_STREAK = 4
 
 
-class Streak:
-    """A group's draws that got the declared score at the learnt limit, with no finished draw among them."""
+class Stopped:
+    """A group's draws that got the declared score at the learnt limit. They are no finished draws."""
 
-    def __init__(self, now: float) -> None:
-        self._first_at, self._draws = now, 0
+    def __init__(self) -> None:
+        self._finished = 0  # since the first was stopped
+        self._marks = deque[int]()  # `_finished` as each was stopped
+        self._streak, self._streak_at = 0, math.inf  # since a draw last finished: how many, and from when
 
-    def shows_slowing(self, began_at: float) -> bool:
-        """Adds a draw. If even those that began since the first time out, the limit is too short for all."""
-        self._draws += 1
-        return began_at >= self._first_at and self._draws >= MIN_STREAK
+    def add(self, now: float) -> None:
+        self._marks.append(self._finished)
+        self._streak, self._streak_at = self._streak + 1, min(self._streak_at, now)
+
+    def note_finished(self, draws: int) -> None:
+        self._finished += draws
+        self._streak, self._streak_at = 0, math.inf
+
+    def show_slowing(self, began_at: float) -> bool:
+        """If none finishes, and even one that began since is stopped, the limit is too short for all."""
+        return self._streak >= MIN_STREAK and began_at >= self._streak_at
+
+    def among(self, usual: Usual) -> int:
+        """How many were stopped while those recent draws finished."""
+        while self._marks and self._finished - self._marks[0] > usual.draws:
+            self._marks.popleft()
+        return len(self._marks)
 
 
 def declared_limit_s(spec: Spec, group: object) -> float | None:

@@ -232,9 +232,11 @@ def _learn_unless_hung(job: TaskJob, lengths: list[_Length], now: float) -> None
     if lengths:
         job.lengths.update(now)
     for shard, worker, seconds in lengths:
-        usual = job.lengths.usual.get(job.shards.group_of[shard])
+        usual = job.lengths.usual.get(group := job.shards.group_of[shard])
         if not usual or 2 * seconds < hangs.learnt_limit_s(job.spec, usual, 1, 0):
             job.note_speed(shard, worker, [seconds], 1, now)
+        else:
+            job.stopped[group].add(now)
 
 
 def _amend(job: TaskJob) -> None:

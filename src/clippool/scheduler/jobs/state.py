@@ -94,7 +94,7 @@ class JobState:
         self.lazy_s = 0.0  # as its attempts were last ordered
         self.has_quiet = False  # attempts, of which it may hear only every `VOUCH_S`
         self.longest_attempt_s = 0.0
-        self._hangs: dict[int, hangs.Streak] = {}  # by group, since a draw last finished
+        self.stopped = defaultdict[int, hangs.Stopped](hangs.Stopped)  # by group
         self.starts_in_batches = False  # as the task's function has been seen to
         self.shares_shards = True  # or else each report must be all of one worker's
         self.has_heard_draws = False  # so the task's function tells of them singly
@@ -169,9 +169,10 @@ class JobState:
         """
         member, group = self.members[worker], self.shards.group_of[shard]
         if is_hung:
-            is_hung = not self._hangs.setdefault(group, hangs.Streak(now)).shows_slowing(now - seconds[0])
-        else:
-            self._hangs.pop(group, None)
+            self.stopped[group].add(now)
+            is_hung = not self.stopped[group].show_slowing(now - seconds[0])
+        elif group in self.stopped:
+            self.stopped[group].note_finished(len(seconds))
         if not member.draws and member.first_dealt_at is not None:
             member.first_score_s = max(now - member.first_dealt_at, seconds[0])
         member.note_draws(width * len(seconds), sum(seconds), self.shards.rollouts)

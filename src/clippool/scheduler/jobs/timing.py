@@ -349,6 +349,8 @@ class Timer:
     def _stop_hung(self) -> Work:
         job, past_limit, outlasting = self._job, list[Attempt](), Counter[int]()
         yield from self._each_live(partial(self._check_limits, past_limit, outlasting))
+        for group in outlasting.keys() & job.stopped.keys():
+            outlasting[group] += job.stopped[group].among(job.lengths.usual[group])
         for attempt in past_limit:
             group = job.shards.group_of[attempt.shard]
             is_odd = hangs.are_few(
