@@ -2,10 +2,13 @@
 
 from statistics import mean
 
+import numpy as np
 import pytest
 
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
+from clippool.model.provenance import LostDraw
+from clippool.pooling.killers import may_have_killed
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
 from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
 from tests.pooling.worlds import holds
@@ -66,3 +69,10 @@ def test_a_job_that_is_resumed_early_with_hung_and_long_draws_has_no_bias():
 def test_a_tenth_of_the_workers_that_lose_half_of_their_passes_leave_no_bias():
     bias, *_ = shared_shards.measure(shared_shards.Fleet("helpers", "halved"), trials=3, seed=0)
     assert abs(bias) < 0.25
+
+
+@known("stand-ins that later waves take at about their lost draws' ages, by chance, pass for killers")
+def test_waves_that_take_stand_ins_at_any_age_leave_no_draw_unknown():
+    ages = np.random.default_rng(0).uniform(5, 40, 26)
+    lost = [LostDraw(0, "preempted", age_s, suspect="early") for age_s in ages.tolist()]
+    assert not may_have_killed(lost, np.arange(26) // 2, ages, np.zeros(26, bool), 1000).any()
