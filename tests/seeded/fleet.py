@@ -83,7 +83,6 @@ class Fleet:
                     return
         await asyncio.sleep(max(started_at + shard_s - world.now, 0))
         story = self._oracle.stories[key_of(given.job)]
-        story.dealt.add((given.shard, info.name))
         mishap = self._random.choice(("fails", "dies")) if self._random.random() < self.mishaps else None
         if mishap == "fails":
             story.mishaps[given.shard] += 1

@@ -37,6 +37,7 @@ class Oracle:
         self._world = world
         self._last_run = {}  # by reducer's name
         world.on_start = self._watch
+        world.on_deal = lambda key, shard, worker: self.stories[key].dealt.add((shard, worker))
 
     def add(self, job_id, submission, forerunner=None):
         story = self.stories[key_of(job_id)] = Story(job_id, submission, self._world.now, forerunner)

@@ -12,6 +12,7 @@ from clippool.protocol.placement.layout import reducers_of, replicas_for
 from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.reports import values
 from clippool.protocol.reports.values import Closed
+from clippool.scheduler.jobs.job import TaskJob
 from clippool.stopping import order
 from tests.seeded.costs import Costs
 from tests.seeded.faults import Faults
@@ -37,6 +38,17 @@ def _raise_job_error(_job_errors, step, error, _now):
     raise Violation(f"a job's {step} raised {error!r}") from error
 
 
+def _telling_of_deals(world):
+    """An assignment may never reach its worker, which a scheduler cannot always know."""
+    assignment = TaskJob.assignment
+
+    def told(job, dealt, worker, secret):
+        world.on_deal(job.key, dealt.shard, worker)
+        return assignment(job, dealt, worker, secret)
+
+    return patch.object(TaskJob, "assignment", told)
+
+
 def run_schedule(seed, on_trace=None, goals=False, kind=None):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
     world = World(seed, on_trace)
@@ -49,6 +61,7 @@ def run_schedule(seed, on_trace=None, goals=False, kind=None):
             patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
             patch.object(order, "FIRST_LOOK", TINY_LOOK),
             patch.object(JobErrors, "add", _raise_job_error),
+            _telling_of_deals(world),
             world.costs.charged(world),
         ):
             world.scheduler.run(world.loop.create_task((kind or Schedule)(world, goals).run()), MAX_STEPS)

@@ -66,7 +66,7 @@ class Story:
     redone: list = field(default_factory=list)  # by generation, from 1
 
     sent: dict = field(default_factory=lambda: defaultdict(list))  # by shard, each a `Report`
-    dealt: set = field(default_factory=set)  # (shard, the name of a worker that began it)
+    dealt: set = field(default_factory=set)  # (shard, the name of a worker that a scheduler dealt it to)
     saved: list = field(default_factory=list)  # (report, when it was confirmed)
     late: list = field(default_factory=list)  # (report, when it was refused as closed)
     inherited: set = field(default_factory=set)  # the shards that from_job must have taken over
