@@ -10,6 +10,8 @@ Found by an independent test of the connectors, run by a model: `clients-resume-
 
 **What failed.** Reading them with Inspect's `resource`. An independent test of this fix, run by a model, found that a solver's `url_template` was then fetched (`again-tasks-url-template-is-fetched`). So a template in a bucket still has no fingerprint.
 
-**Cost.** A run of 0.14 that has such a file or text is refused when it is resumed. The error says what to pass if nothing has changed.
+A model that reviewed it also saw that a file which only the workers have would fail every rollout. A job whose hash has no files now passes, as those of 0.14 do (`test_a_template_that_only_the_workers_have_is_no_difference`).
+
+**Cost.** A run of 0.14 that has a text which only begins like a path is refused when it is resumed. The error says what to pass if nothing has changed.
 
 **Test.** `test_the_inputs_hold_a_templates_file_and_metadata_that_only_begins_like_a_path`.

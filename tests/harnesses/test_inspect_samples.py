@@ -69,6 +69,20 @@ def test_the_inputs_hold_a_templates_file_and_metadata_that_only_begins_like_a_p
     assert len({*changed, inputs(f"{text}!", "a"), inputs(text, "a", graded_by="{answer}!")}) == 6
 
 
+def test_a_template_that_only_the_workers_have_is_no_difference(tmp_path):
+    def plan():
+        samples = [Sample("question", target="output", metadata={"about": "a"})]
+        task = inspect_ai.Task(samples, solver=prompt_template(str(file)), scorer=includes())
+        return Plan(task, Rules(), {"model": MODEL})
+
+    file = tmp_path / "prompt.txt"
+    without = plan().fingerprints()
+    file.write_text("{about} {prompt}")
+    with_file = plan().fingerprints()
+    file.write_text("{prompt} {about}")
+    assert not plan().other_samples(without) and list(plan().other_samples(with_file)) == ["inputs"]
+
+
 def test_a_url_is_never_read_as_a_template(tmp_path):
     (page := tmp_path / "page").write_text("it varies")
     assert templates_in_files([{"params": {"url_template": page.as_uri(), "template": str(page)}}]) == [

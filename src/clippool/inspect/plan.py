@@ -84,7 +84,8 @@ class Plan:
         retries = {key: value for key, value in log.eval.task_args.items() if key.endswith("retries")}
         self.options = fingerprint.digest([retries, fingerprint.captured(reducer) if reducer_options else {}])
         templates = fingerprint.templates_in_files(plan["steps"])
-        self._in_prompts = set(_PLACEHOLDER.findall(json.dumps([plan["steps"], templates])))
+        self._inline = set(_PLACEHOLDER.findall(json.dumps(plan["steps"])))
+        self._in_prompts = self._inline.union(_PLACEHOLDER.findall(json.dumps(templates)))
         self._templates = templates + fingerprint.templates_in_files(self.header["eval"].get("scorers"))
         solver = options.get("solver") or task.solver
         solver = chain(solver) if isinstance(solver, list) else solver
@@ -109,6 +110,7 @@ class Plan:
         shards = self.reports.rollouts.shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
         self._fingerprints: dict[int, dict[str, str]] = {}
+        self._without_files: dict[int, str] = {}  # `inputs`, by the number of shards
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
@@ -133,9 +135,18 @@ class Plan:
             for key in FINGERPRINTS
             if known.get(key) and self.fingerprints(known[key])[key] != known[key]
         }
+        if "inputs" in others and others["inputs"] == self._inputs_without_files(others["inputs"]):
+            del others["inputs"]
         if isinstance(added := known.get(ADDED), dict) and self.other_samples(added):
             others[ADDED] = added
         return others
+
+    def _inputs_without_files(self, known: Any) -> str:
+        """As a program finds them that lacks the templates' files, which only its workers may have."""
+        if (shards := self._shards_of(known)) not in self._without_files:
+            digest = fingerprint.of_inputs(self._samples_of(shards), self._inline, [])
+            self._without_files[shards] = f"{shards}:{digest}"
+        return self._without_files[shards]
 
     def added_to(self, known: dict[str, Any]) -> dict[str, Any]:
         """For a new job that carries on one with these `params`, which it must keep."""
