@@ -43,7 +43,7 @@ Earlier seeds had given 91% in the first row ([4206](4206-coverage-and-the-bound
 | Bias before, in 150 jobs, with an error of 0.06 | -0.18 | -0.33 | -1.28 |
 | Now | -0.18 | -0.17 | -1.24 |
 
-Jobs with no hang stayed under 0.01.
+Jobs with no hang stayed under 0.01. About 0.2 is left in the middle column: over the test's 250 seeds it is 0.23, and over the first 20 it is past the limit.
 
 **What failed.** Counting only the shards up to the last running draw took every column to 0.2 or less, but shards are dealt in the seed's order, which the estimator does not have.
 

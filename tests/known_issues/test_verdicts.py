@@ -10,7 +10,7 @@ from benchmarks.lost_draws import World, measure
 from clippool.model.provenance import LostDraw
 from clippool.pooling.killers import may_have_killed
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
-from tests.pooling.test_replaced_workers import overtaken, with_a_quick_worker
+from tests.pooling.test_replaced_workers import overtaken, pooled, with_a_quick_worker
 from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
 
@@ -53,6 +53,19 @@ def test_a_new_fleets_first_jobs_have_no_bias_from_its_broken_workers():
 @known("between two heartbeats, a machine that goes looks like a draw that killed it as it ended")
 def test_a_steady_loss_of_machines_leaves_no_bias_in_draws_that_are_briefer_than_a_heartbeat():
     assert abs(mean(dated_by_heartbeats(seed, 0.3, at_ends=False) for seed in range(10))) < 0.006
+
+
+@known("a few deaths' ages do not tell killers from machines, where draws end at any age")
+def test_a_small_job_whose_draws_kill_their_workers_as_they_end_has_no_bias():
+    def error(rng):
+        first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
+        first_s, again_s = np.where(scores, 10, 50) * rng.lognormal(0, 0.6, scores.shape)
+        counted, seconds = np.where(is_lost := rng.random(shape) < 0.1, (again, again_s), (first, first_s))
+        result = pooled(counted, np.full(shape, ""), None, seconds, first_s * is_lost, "died")
+        return (result.estimate - first.mean()) / result.stderr
+
+    shape = 200, 1
+    assert abs(mean(error(np.random.default_rng(seed)) for seed in range(60))) < 0.25
 
 
 @known("a few draws that ended just before a close do not show that the others were about to")

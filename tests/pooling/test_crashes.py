@@ -145,7 +145,7 @@ def test_a_few_truly_long_draws_do_not_give_their_score_to_many_hung_ones():
 
 
 def test_the_later_jobs_long_draws_do_not_make_the_earlier_jobs_hangs_look_rarer():
-    assert abs(np.mean(hung_and_long(280, range(100, 250)))) < 0.006
+    assert abs(np.mean(hung_and_long(280, range(250)))) < 0.006
 
 
 @pytest.mark.parametrize("speed", [0.6, 0.3])
