@@ -68,7 +68,14 @@ def test_one_scrape_per_node_adds_up_to_what_happened(own_cluster, scrape):
 
 
 @pytest.mark.parametrize(
-    ("silent_s", "runs", "count"), [(0, (7, 7), 0), (600, (7, 7), 1), (0, (7, 8), 1), (0, (0, 0), 1)]
+    ("silent_s", "runs", "count"),
+    [
+        ((0, 0), (7, 7), 0),
+        ((0, 600), (7, 7), 1),
+        ((3, 0), (7, 7), 1),
+        ((0, 0), (7, 8), 1),
+        ((0, 0), (0, 0), 1),
+    ],
 )
 def test_the_second_replica_counts_a_job_unless_the_first_had_only_stalled(
     silent_s, runs, count, monkeypatch
@@ -77,13 +84,15 @@ def test_the_second_replica_counts_a_job_unless_the_first_had_only_stalled(
         summary = mock.Mock(status="cancelled")
         closed = mock.Mock(Closed, is_restored=False, summary=summary, accepted_ms=0, closed_ms=1, body=b"{}")
         reducer.peers.heartbeats = {"a": mock.Mock(run_id=runs[0])}
+        reducer.peers.silent_for_s = {"a": silent_s[0]}.get
         metrics._Closings(reducer, registry)._on_decided(1, closed)
+        reducer.peers.silent_for_s = {"a": silent_s[1]}.get
         reducer.peers.heartbeats = {"a": mock.Mock(run_id=runs[1])}
         await asyncio.sleep(0.02)  # timers fire in their order
 
     reducer, registry = mock.Mock(), CollectorRegistry()
     reducer.name, reducer.replica.map.placement_of(1).reducers = "b", ("a", "b", "c")
-    reducer.peers.is_live, reducer.peers.silent_for_s = "a".__ne__, {"a": silent_s}.get
+    reducer.peers.is_live = "a".__ne__
     for name in "TALLY_DELAY_S", "STALL_S":
         monkeypatch.setattr(metrics, name, 0.001, raising=False)
     asyncio.run(close())

@@ -28,6 +28,7 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 DURATION_BUCKETS_S = (0.1, 1, 10, 60, 300, 1800, 3600, 6 * 3600, 86_400)
 TALLY_DELAY_S = 0.05  # the job's waiting readers are answered first
 STALL_S = 10  # a replica that is silent for no longer has only stalled
+MISSES_JOBS_AFTER_S = 2  # one that has been silent for this long at a close may never have had the job
 
 
 class _Family(NamedTuple):
@@ -133,7 +134,9 @@ class _Closings:
             reducers = self._reducer.replica.map.placement_of(key).reducers
             if next(filter(self._reducer.peers.is_live, reducers), None) == self._reducer.name:
                 earlier = {
-                    name: self._run_of(name) for name in reducers[: reducers.index(self._reducer.name)]
+                    name: self._run_of(name)
+                    for name in reducers[: reducers.index(self._reducer.name)]
+                    if self._reducer.peers.silent_for_s(name) < MISSES_JOBS_AFTER_S
                 }
                 delay_s = STALL_S if earlier else TALLY_DELAY_S
                 asyncio.get_running_loop().call_later(delay_s, self._tally, value, earlier)
@@ -143,7 +146,7 @@ class _Closings:
         return heartbeat.run_id if heartbeat else 0
 
     def _tally(self, closed: Closed, earlier: dict[str, int]) -> None:
-        """`earlier` has the runs of the replicas before this one. A later run only copies the result."""
+        """`earlier` has the runs of the earlier replicas that had just gone silent. A new run only copies."""
         for name, run_id in earlier.items():
             if run_id and run_id == self._run_of(name) and self._reducer.peers.silent_for_s(name) < STALL_S:
                 return  # it is back, and counts the job itself
