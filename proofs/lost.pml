@@ -31,7 +31,7 @@ hidden byte result_never_changes, lost_result_stops_nobody, votes_mend_the_resul
 #define CALLS_IT_LOST(n) (held[n] == UNREADABLE && asked[n] == OTHERS(n))
 #define MAY_VOTE(n) (HAS_RECOVERED(n) && held[n] <= OPEN)
 #define IS_MENDABLE (((vote[1] == RESULT || vote[2] == RESULT) && (has_checksum[0] || has_checksum[1])) || \
-    (MOST(REMEMBERS) && MAX(vote[1], vote[2]) == RESULT))
+    (MOST(REMEMBERS) && (MAX(vote[1], vote[2]) == RESULT || held[0] == RESULT || held[1] == RESULT || held[2] == RESULT)))
 
 #ifdef BUG_TIME_PROVES_A_VOTE
 #define PROVES(n, value) (value)
