@@ -294,6 +294,24 @@ def test_a_local_conviction_follows_a_token_that_has_served_one_worker():
     run(scenario)
 
 
+def test_a_tokens_worker_is_stored_though_its_first_call_waited_for_the_ledger():
+    """An earlier verdict on anyone makes that call wait."""
+
+    def ban(reducer, worker):
+        verdict = Verdict(worker=worker, kind="banned", reason="")
+        reducer.replica.rulings.merge([Ruling(worker, (0, 1), 0, verdict)])
+
+    async def scenario(world):
+        ban(world.processes["n0/0"].reducer, "another")
+        await world.call(lambda reducer: Credentials(reducer).admit("box", None, "w"), "n0/0")
+        await asyncio.sleep(1)
+        ban(world.processes["n1/0"].reducer, "w")
+        renamed = await world.call(lambda reducer: Credentials(reducer).admit("box", None, "w-again"), "n1/0")
+        assert isinstance(renamed, Forbidden)
+
+    run(scenario)
+
+
 def test_until_every_node_is_upgraded_a_local_conviction_holds_for_all(monkeypatch):
     async def find(reducer):
         verdicts.Verdicts(reducer).find(

@@ -50,7 +50,8 @@ class Credentials:
         if known or not self._verdict_on(worker, team):
             self._users[token] = merged(known, worker)
             self._unsaved.add(token)
-            self._tasks.once("credentials", self._keep_up)
+            # Not at once: the task that woke this call has ended, but counts as running until the next turn.
+            asyncio.get_running_loop().call_soon(self._tasks.once, "credentials", self._keep_up)
 
     @property
     def _is_stale(self) -> bool:
