@@ -6,8 +6,10 @@ import pytest
 
 import clippool
 from tests.commands import as_csv, as_json, run
+from tests.own_cluster import own_cluster
 
 pytestmark = pytest.mark.integration
+cluster = pytest.fixture(own_cluster, name="cluster")
 
 SHARDS, ROLLOUTS = 2000, 20
 IDS = np.arange(SHARDS)

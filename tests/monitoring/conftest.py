@@ -1,20 +1,13 @@
-import shutil
 import urllib.error
 import urllib.request
 
 import pytest
 from playwright.sync_api import sync_playwright
 
-from clippool.node.local import LocalCluster
 from tests.monitoring.browsing import launch, strict_page
+from tests.own_cluster import own_cluster
 
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """Not the shared one, which would go on doubting these tests' workers in other tests' jobs."""
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), reducers=1) as running:
-        yield running
-    shutil.rmtree(running.dir)
+cluster = pytest.fixture(own_cluster, scope="module", name="cluster")
 
 
 @pytest.fixture(scope="module")

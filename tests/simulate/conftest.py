@@ -1,13 +1,5 @@
-import shutil
-
 import pytest
 
-from clippool.node.local import LocalCluster
+from tests.own_cluster import own_cluster
 
-
-@pytest.fixture
-def cluster(tmp_path_factory):
-    """Not the shared one, which would go on doubting a load's liars, such as `w1`, in other tests' jobs."""
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), reducers=1) as running:
-        yield running
-    shutil.rmtree(running.dir)
+cluster = pytest.fixture(own_cluster, name="cluster")
