@@ -8,6 +8,8 @@ Found by an independent test of the connectors, run by a model: `clients-goal-co
 
 **Fix.** One function reads any job's filter, from the connector's `params` or from its files' plan. A new goal is refused unless `compare` would pair it with its baseline shard by shard. Only a submission asks that, so `verify` still accepts older results. `report` refuses another filter than the job's.
 
-**Cost.** A job that an earlier release stored with its default filter named is not compared with one that left it unnamed, unless that is `none`. Nothing in the two shows that they are the same.
+**Cost.** A job that names its default filter is refused against one that names none, unless that is `none`. Nothing in their `params` shows that they are the same (`again-verdicts-default-filter-by-name-refused`, and `tests/known_issues/test_verdicts.py`). The false verdicts were worse.
+
+**Undone.** Stored files at first noted in `params` that their filter was the default. An independent test, run by a model, could then not submit a job of 0.14 again, or carry it on (`again-verdicts-stored-filter-cannot-carry-on`).
 
 **Tests.** `tests/analysis/test_baselines.py`, `test_a_job_that_stores_files_keeps_their_filter` and `test_an_unfit_baseline_or_heir_is_refused`.

@@ -33,7 +33,6 @@ def of_files(name=None, **more):
         (Spec(150, 60, params=[1]), of_lm_eval("flexible")),
         (of_lm_eval("flexible"), of_files("flexible")),
         (of_files("none"), of_lm_eval(None)),
-        (of_files("strict", filter_is_first=True), of_files()),
         (of_files(suites_in_files=["a"]), of_files(suites_in_files=["a"])),
     ],
 )

@@ -83,7 +83,7 @@ def filters_of(spec: Spec) -> frozenset[str]:
     if not isinstance(plan := param_of(spec, "read_plan"), dict) or plan.get("format") != LM_EVAL_FORMAT:
         return frozenset()
     name = str(plan.get("filter") or "")
-    return frozenset([name, ""] if name == NO_FILTER or param_of(spec, "filter_is_first") else [name])
+    return frozenset([name, ""] if name == NO_FILTER else [name])
 
 
 def are_other_filters(first: frozenset[str], second: frozenset[str]) -> bool:

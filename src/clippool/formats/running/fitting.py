@@ -23,7 +23,7 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import metric_coverages
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in, ranges_of
-from clippool.model.samples import MEAN, NO_FILTER, are_other_filters, filter_shown, filters_of
+from clippool.model.samples import MEAN, are_other_filters, filter_shown, filters_of
 from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
@@ -60,7 +60,6 @@ class _Params(msgspec.Struct, omit_defaults=True):
     rollouts_in_files: _Sizes | None = None
     suites_in_files: tuple[str, ...] = ()  # of a harness whose ids only count, so that any other's would fit
     files_with_reruns: tuple[str, ...] = ()  # the fingerprints of logs that must be sent together
-    filter_is_first: bool = False  # the lm-eval filter that the plan names is also the default one
     files_read_with: _Options | None = None
 
 
@@ -121,10 +120,6 @@ def fields_for_parts(
     if reports.rollouts.table.has_reruns and len(sources) > 1:
         params.files_with_reruns = tuple(sorted({one.fingerprint() for one in sources})[:_MAX_TOGETHER])
     params.suites_in_files = numbered_suites(reports)
-    params.filter_is_first = "" in reports.rollouts.table.filters and reports.plan.filter not in (
-        None,
-        NO_FILTER,
-    )
     fields: dict[str, Any] = {"params": msgspec.json.decode(to_json(params))}
     fields["params"] |= questions.params_for(reports, params.suites_in_files)
     if len(reducers := set(reports.rollouts.table.reducers.values())) == 1 and MEAN not in reducers:
