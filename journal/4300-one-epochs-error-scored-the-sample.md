@@ -9,7 +9,7 @@ Found by an independent test of the connectors, run by a model. Entry 4151 has a
 **Fix.** From format 13 an assignment has the declared scores, in a named field that older workers ignore. The worker runs every epoch, gives those scores to the ones that failed, and reduces.
 It writes them as the other epochs do, since `mode` tells "I" from 0. If the outcome is the declared score, the rollout raises as before, so the team still sees the error. `ShardFunction` had the same fault.
 
-A time-out still scores the whole sample, since `rollout_timeout_s` is the limit on all of it.
+**Still open.** A team's function that wraps ours is not told the declared scores, so there a later epoch's error still replaces a pass (`tests/known_issues/test_connectors.py`). So does a later epoch's time-out, since `rollout_timeout_s` stops the whole rollout.
 
 **Cost.** The epochs after an error are now paid for.
 

@@ -14,6 +14,9 @@ Without the four, two hangs in a row on one slot raised the limit.
 **A regression.** An independent test of this fix, run by a model, found that a slow outcome of a third of the draws then scored 0 every time (`again-draws-common-long-draws-score-zero`).
 The limit is patient while over a tenth of the draws are long, but only running ones were counted, and the slots cap those. The stopped ones now count too, so at most about a tenth are stopped.
 
+A further such test found that a job with a quarter of true hangs then waited a quarter of its deadline for each, and ended `incomplete` (`again-verdicts-common-hangs-end-incomplete`).
+Once one has timed out even after that wait, the stopped ones count no more. Such a job still pays that wait once.
+
 **Cost.** In virtual time, with 8 slots whose draws all slowed from 1 s to 100 s, 14 of 400 got the declared score, where 6 did before. An outcome of under a tenth of the draws that truly outlasts the limit now gets that score every time, as the manual says. Before, only the first 1% did.
 
 **Tests.** `tests/scheduler/test_hung_scores.py`.

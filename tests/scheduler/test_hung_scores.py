@@ -61,6 +61,12 @@ def test_a_common_slow_outcome_gets_the_declared_score_only_in_its_first_wave(sl
     assert fleet.run() and len(job.reports) == shards and zeros(job) <= slots
 
 
+def test_common_hangs_are_waited_for_only_once():
+    fleet, job = started(lambda fleet, _: (1.0, 0.2 if fleet.rollouts % 4 else HANG_S), 80, slots=[2])
+    fleet.run(until=0.5 * job.spec.deadline_s)
+    assert len(job.reports) == 80 and zeros(job) == 20
+
+
 def test_the_limit_still_grows_once_all_draws_have_slowed():
     fleet, job = started(lambda fleet, _: (1.0, 1 if fleet.now < 30 else 100), 320)
     fleet.run()

@@ -18,11 +18,13 @@ class Stopped:
     """A group's draws that got the declared score at the learnt limit. They are no finished draws."""
 
     def __init__(self) -> None:
+        self._was_waited_for = False  # one had the patient limit, and did not end either
         self._finished = 0  # since the first was stopped
         self._marks = deque[int]()  # `_finished` as each was stopped
         self._streak, self._streak_at = 0, math.inf  # since a draw last finished: how many, and from when
 
-    def add(self, now: float) -> None:
+    def add(self, spec: Spec, age_s: float, now: float) -> None:
+        self._was_waited_for |= age_s > PATIENCE * spec.deadline_s
         self._marks.append(self._finished)
         self._streak, self._streak_at = self._streak + 1, min(self._streak_at, now)
 
@@ -35,10 +37,10 @@ class Stopped:
         return self._streak >= MIN_STREAK and began_at >= self._streak_at
 
     def among(self, usual: Usual) -> int:
-        """How many were stopped while those recent draws finished."""
+        """How many were stopped while those recent draws finished, and may have been only slow."""
         while self._marks and self._finished - self._marks[0] > usual.draws:
             self._marks.popleft()
-        return len(self._marks)
+        return 0 if self._was_waited_for else len(self._marks)
 
 
 def declared_limit_s(spec: Spec, group: object) -> float | None:

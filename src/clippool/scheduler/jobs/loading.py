@@ -236,7 +236,7 @@ def _learn_unless_hung(job: TaskJob, lengths: list[_Length], now: float) -> None
         if not usual or 2 * seconds < hangs.learnt_limit_s(job.spec, usual, 1, 0):
             job.note_speed(shard, worker, [seconds], 1, now)
         else:
-            job.stopped[group].add(now)
+            job.stopped[group].add(job.spec, seconds, now)
 
 
 def _amend(job: TaskJob) -> None:

@@ -169,7 +169,7 @@ class JobState:
         """
         member, group = self.members[worker], self.shards.group_of[shard]
         if is_hung:
-            self.stopped[group].add(now)
+            self.stopped[group].add(self.spec, seconds[0], now)
             is_hung = not self.stopped[group].show_slowing(now - seconds[0])
         elif group in self.stopped:
             self.stopped[group].note_finished(len(seconds))
