@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 import clippool
 from clippool.ledger import admin
+from clippool.ledger.store import PAST_ALL
 from clippool.model import grants
 from clippool.model.report import packed
 from clippool.model.spec import key_of
@@ -145,16 +146,27 @@ def test_only_the_owner_makes_one_and_bad_input_is_named(lab, tokens, job):
 
 
 def test_making_many_writes_nothing_to_the_ledger(lab, tokens):
-    """Earlier tests' jobs can still cause a write, as of a fleet's record. So a new job may be tried."""
+    """Earlier tests' jobs and the ledger's upkeep can cause a write, so a new job may be tried.
+
+    No try may add a key but theirs, so that a write at the first use fails too.
+    """
+
+    async def keys_in(ledger):
+        keys = (one.key for one in await ledger.scan(b"\0", PAST_ALL, keys_only=True))
+        return {
+            key for key in keys if not key.startswith((b"record/", b"scheduling/records/", b"amended/latest"))
+        }
 
     async def run(job):
         async with (
             admin.connect(lab.config.nodes, lab.config.tls()) as ledger,
             clippool.AsyncClient(lab.urls, tokens["red"], ca=lab.config.ca) as client,
         ):
-            before = await ledger.revision()
+            before, keys = await ledger.revision(), await keys_in(ledger)
             made = await client.job(job).tokens({f"box-{n}": [n % 400] for n in range(40_000)}, ttl_s=600)
-            return await ledger.revision() == before and (job, made)
+            after = await ledger.revision()
+            assert keys and await keys_in(ledger) <= keys
+            return after == before and (job, made)
 
     job, made = eventually(lambda: asyncio.run(run(submit(lab, tokens["red"]))))
     assert len(set(made.values())) == 40_000
