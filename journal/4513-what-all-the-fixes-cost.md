@@ -14,3 +14,15 @@
 | CPU seconds of both workloads, with the load | 176, 160, 173 | 192, 185, 181 |
 
 The median CPU is 7% higher, and above the old range. Jobs took 2% to 10% longer on each seed. The burst's times overlap. Backups, the ledger and the connectors were not timed.
+
+**The last fixes.** The same ran on 0.12.0 and `28418b75`, with the seeds 7411 to 7413.
+
+| | 0.12.0 | With the fixes |
+|---|---|---|
+| Bias in standard errors | -0.13, -0.01, -0.09 | -0.04, -0.06, 0.00 |
+| Coverage | 99%, 100%, 99% | 99%, 99%, 99% |
+| The mean job's time over the ideal | 1.71, 1.72, 1.84 | 1.69, 1.72, 1.78 |
+| The burst's p99 in ms | 220, 185, 186 | 205, 182, 186 |
+| CPU seconds of both workloads, with the load | 196, 184, 185 | 212, 178, 205 |
+
+The median CPU is 11% higher, and the ranges overlap. Jobs took no longer.
