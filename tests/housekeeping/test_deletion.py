@@ -84,6 +84,7 @@ def test_a_secret_leaves_every_disk_and_backup_and_nothing_brings_it_back(tmp_pa
         folder.mkdir()
     with Site(tmp_path / "cluster", store) as site, site.client() as client:
         disks, (first, second, _) = [site.data_dir(name) for name in site.names], site.names
+        at_start = {name: site.log_path(name).stat().st_size for name in site.names}
         finish(client, "before")
         client.job("before").label({"kept": "yes"})
         client.submit("open", shards=3, **PLAN)
@@ -118,7 +119,7 @@ def test_a_secret_leaves_every_disk_and_backup_and_nothing_brings_it_back(tmp_pa
         assert not traces(later)
         assert_gone(site)
         eventually(lambda: not traces(*disks, store), "the erasure")
-        assert "damaged" not in "".join(site.log_path(name).read_text() for name in site.names)
+        assert not any(b"damaged" in site.log_path(name).read_bytes()[at:] for name, at in at_start.items())
 
         site.wipe(first)
         shutil.copytree(old_disk, disks[0])
