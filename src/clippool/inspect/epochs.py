@@ -6,6 +6,7 @@ import re
 import time
 from collections.abc import Callable, Mapping
 from contextlib import nullcontext
+from pathlib import PurePath
 from typing import Any, NamedTuple, NoReturn
 
 from inspect_ai import Task
@@ -67,8 +68,12 @@ class Epoch(NamedTuple):
 
 
 def _was_installed(path: str) -> bool:
-    """Code that is in no file, or in a newer one than this process, may be what the model wrote."""
-    return os.path.isfile(path) and os.path.getmtime(path) < _LOADED_AT
+    """Code that is in no file, or in a newer one than this process, may be what the model wrote.
+
+    Cython's frames name sources that were never installed, and a zipped module's path goes on past its file.
+    """
+    files = (one for one in (PurePath(path), *PurePath(path).parents) if os.path.isfile(one))
+    return path.endswith((".pyx", ".pxi", ".pxd")) or any(os.path.getmtime(one) < _LOADED_AT for one in files)
 
 
 def _is_of_worker(error: EvalError) -> bool:
