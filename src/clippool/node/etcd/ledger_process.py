@@ -80,7 +80,7 @@ class LedgerProcess:
         self.witness = MemberWitness(node.name, folder.path, folder.ledger)
         self._claimed = self._is_waiting = self._leads = False
         self._serving: Member | None = None
-        self._committed_index, self._said_full_at = 0, -math.inf
+        self._committed_index, self._said_full_at, self._times_full = 0, -math.inf, 0
         self.applied_index: int | None = None  # while its member answers, and has a leader
         self._failed_runs = 0
         self._turns = 0  # given up in a row. Each is longer, so that a slow start gets to its end
@@ -678,14 +678,18 @@ class LedgerProcess:
         """etcd refuses writes once its file passes the quota, until told otherwise. It never shrinks it."""
         most_bytes = QUOTA_SHARE * self._config.settings.tuning.ledger_quota_bytes
         if status.dbSize < most_bytes:
+            self._times_full = 0
             own_id, disarm = status.header.member_id, rpc.AlarmRequest.DEACTIVATE
             await member.call(rpc.AlarmRequest(action=disarm, memberID=own_id, alarm=rpc.NOSPACE))
         elif status.dbSizeInUse < QUOTA_SHARE * most_bytes:
             log.warning("the ledger has passed its quota, so this member's file is rewritten smaller")
             await member.call(rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
         elif time.monotonic() > self._said_full_at + LOG_WAITING_EVERY_S:
-            self._said_full_at = time.monotonic()
+            self._said_full_at, self._times_full = time.monotonic(), self._times_full + 1
             log.error("the ledger is full, and takes no writes: raise `ledger_quota_bytes`")
+            # etcd may count freed pages as used until its next write, so this is tried ever more seldom.
+            if self._times_full > 1 and self._times_full.bit_count() == 1:
+                await member.call(rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
 
     def _cut_bad_tail(self, own: wal.Log) -> None:
         if own.bad_tail:
