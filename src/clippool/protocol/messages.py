@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from clippool.model.draws import Draws, Runner
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
 from clippool.model.provenance import Source
@@ -92,6 +93,67 @@ class AddNote(Message, tag=4):
     key: int
     note: Note
     names_generation: bool = False  # else, as before release 0.6.0, the note is of the receiver's generation
+
+
+# Tables of draws. See `protocol.draws.batches` for the columns.
+
+
+class Write(Message, tag=140):
+    """One turn's changes to the draws of any jobs. Answered by `Written`, and logged without its ages."""
+
+    version: int
+    heads: bytes  # as HEAD. The other columns have each job's part in this order
+    rows: bytes  # as DRAW. A job's are in no order, and a draw may have several
+    scores: bytes
+    text: bytes
+    ages: bytes  # as AGE. A draw may have several, of which the greatest holds
+    runners: dict[int, Runner]
+
+
+class Written(Message, tag=141):
+    """Sent once the rows are synced."""
+
+    outcomes: bytes  # an `Outcome` for each head
+
+
+class Claim(Message, tag=142):
+    """Fences and reads jobs. A replica promises only an epoch above its last. Answered by `Claimed`."""
+
+    version: int
+    epochs: dict[int, int]  # by key
+
+
+class HeldDraws(msgspec.Struct, array_like=True, gc=False):
+    """What a replica held of a job as it promised. Unless the claim was TAKEN, only `promised` is set."""
+
+    outcome: int  # an `Outcome`
+    promised: int = 0
+    nonce: int = 0
+    redos: list[RedoDecision] = []
+    # Bitmaps of rollouts, as `numpy.packbits` makes them. Either may be empty, for none.
+    first_scored: bytes = b""  # draw 0 is scored, and not void
+    reported: bytes = b""  # a report covers it
+    others: Draws = Draws()  # every row but those first scores
+    ages: bytes = b""  # as AGE, of the open draws whose ages it remembers
+    sample: Draws = Draws()  # of the first scores, with no text
+
+
+class Claimed(Message, tag=143):
+    """Sent once the promises are synced."""
+
+    jobs: dict[int, HeldDraws]  # by key
+
+
+class GetDraws(Message, tag=144):
+    """Answered by `GotDraws`, or `Nothing`."""
+
+    version: int
+    key: int
+    rollouts: bytes  # as uint32, ascending
+
+
+class GotDraws(Message, tag=145):
+    draws: Draws  # every row of those rollouts
 
 
 # Registers. A job's `step` is the number of decisions that it has had.
@@ -515,6 +577,7 @@ Sent = (
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
     | WithBlob | GetPiece | Piece | Fenced | Coming | Drain | Drained | Letters
+    | Write | Written | Claim | Claimed | GetDraws | GotDraws
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder(enc_hook=as_dict).encode

@@ -15,6 +15,7 @@ from msgspec.structs import force_setattr
 
 from clippool.model.censoring import Redos
 from clippool.model.codec import decode_extra
+from clippool.model.draws import Draws
 from clippool.model.job import Job, JobSummary
 from clippool.model.note import Checkpoints
 from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Source, extra_bytes
@@ -49,6 +50,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     names: Mapping[int, Source] = {}  # its rows' sources by key, and perhaps a few others
     metrics: int = 1
     stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
+    draws: Draws = Draws()  # the job's table of draws, or the part of it that goes with these rows
 
     @property
     def array(self) -> Rows:

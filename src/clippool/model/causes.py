@@ -1,0 +1,17 @@
+"""Why a draw gave no score of its own, as a column holds it. `provenance.LossCause` explains each."""
+
+from enum import IntEnum
+
+
+class Cause(IntEnum):
+    """Each name but NONE is that of a `LossCause`, in capitals."""
+
+    NONE = 0
+    PREEMPTED = 1
+    SLOW_WORKER = 2
+    CRASHED = 3
+    ERROR = 4
+    TIMEOUT = 5
+    OVERDUE = 6
+    UNACCOUNTED = 7
+    RETRIED = 8

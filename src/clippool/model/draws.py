@@ -1,0 +1,128 @@
+"""A job's table of draws, as it is sent, logged and stored. `proofs/epochs.pml` is the model.
+
+A *draw* is one run of one rollout. Its row is keyed by its rollout's number and its own, which counts that
+rollout's grants from 0. The row is saved as GRANTED before its worker hears of it, and again when it ends.
+Of two rows with one key, the one with the higher epoch wins, then the later stage, then the greater seconds.
+
+A rollout is *complete* once one of its draws is SCORED and every earlier one is DENIED, LOST or void.
+That draw counts, and the LOST ones before it are the rollout's lost draws.
+"""
+
+import hashlib
+from collections.abc import Mapping
+from enum import IntEnum
+from typing import get_args
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.provenance import Suspicion
+from clippool.model.spans import take_spans
+from clippool.model.spec import key_of
+
+DRAWS_FORMAT = 14
+SUSPICIONS: tuple[Suspicion | None, ...] = (None, *get_args(Suspicion))
+
+
+class Stage(IntEnum):
+    GRANTED = 1  # it is *open*: it waits in its seat, or runs
+    DENIED = 2  # it never began, and never will
+    LOST = 3
+    SCORED = 4
+
+
+DRAW = np.dtype(
+    [
+        ("runner", "<u8"),  # the `key` of the `Runner` that it was granted to
+        ("rollout", "<u4"),  # its shard times the job's rollouts per shard, plus its index in the shard
+        ("draw", "<u4"),
+        ("epoch", "<u4"),  # of the leader that wrote this row
+        ("session", "<u4"),  # its runner's, in which it was granted. See `wire.fleet`
+        ("generation", "<u4"),  # its job's, when it was granted
+        ("seconds", "<f4"),  # the length of a SCORED draw, or the age of a LOST one
+        ("uri_bytes", "<u2"),
+        ("trace_bytes", "<u2"),  # of a failed draw's error, traceback and last output
+        ("stage", "u1"),
+        ("cause", "u1"),  # a `model.causes.Cause`: why it was lost, or which declared score it has
+        ("cut_short", "?"),  # as in `LostDraw`
+        ("suspect", "u1"),  # its place in SUSPICIONS
+    ]
+)
+# How long an open draw is known to have run. Replicas keep these in memory, outside the log and the digest.
+AGE = np.dtype([("rollout", "<u4"), ("draw", "<u4"), ("seconds", "<f4")])
+
+DrawRows = NDArray[np.void]
+Ages = NDArray[np.void]
+
+
+class Runner(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One run of one worker's process. `team` is "" for a shared worker."""
+
+    name: str
+    team: str = ""
+    token: str = ""  # the name of the token that it came with
+    run_id: str = ""
+    version: str = ""  # of the task's code
+
+    @property
+    def key(self) -> int:
+        return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=8).digest(), "little")
+
+
+class Draws(msgspec.Struct, frozen=True, gc=False):
+    """Some of one job's draws, with at most one row for each, in the order of rollout and then draw."""
+
+    rows: bytes = b""  # as DRAW
+    scores: bytes = b""  # a little-endian float64 for each row and metric, by sorted name. NaN is no score
+    text: bytes = b""  # each row's `uri` and then its trace, in UTF-8
+    runners: Mapping[int, Runner] = {}  # those of its rows by key, and perhaps a few others
+    metrics: int = 1
+
+    @property
+    def array(self) -> DrawRows:
+        return np.frombuffer(self.rows, DRAW)
+
+    @property
+    def score_matrix(self) -> NDArray[np.float64]:
+        return np.frombuffer(self.scores, "<f8").reshape(-1, self.metrics)
+
+    def take(self, places: NDArray[np.intp]) -> "Draws":
+        """The rows at these places, with their scores and text."""
+        rows = self.array
+        text = take_spans(np.frombuffer(self.text, np.uint8), text_sizes(rows), places)
+        scores = self.score_matrix.take(places, axis=0)
+        return Draws(
+            rows.take(places).tobytes(), scores.tobytes(), text.tobytes(), self.runners, self.metrics
+        )
+
+
+def text_sizes(rows: DrawRows) -> NDArray[np.intp]:
+    sizes: NDArray[np.intp] = rows["uri_bytes"].astype(np.intp) + rows["trace_bytes"]
+    return sizes
+
+
+def draw_keys(rows: DrawRows) -> NDArray[np.uint64]:
+    """A number for each row of DRAW or AGE, which sorts them by rollout and then draw."""
+    keys: NDArray[np.uint64] = rows["rollout"].astype(np.uint64) << np.uint64(32) | rows["draw"]
+    return keys
+
+
+def winners(rows: DrawRows) -> NDArray[np.intp]:
+    """The place of the row that wins for each draw, in the order of rollout and then draw."""
+    keys = draw_keys(rows)
+    order = np.lexsort((rows["seconds"], rows["stage"], rows["epoch"], keys))
+    return order[np.append(keys[order][1:] != keys[order][:-1], True)] if len(rows) else order
+
+
+def merged(*sets: Draws) -> Draws:
+    """Of one job. Merging is commutative and idempotent."""
+    runners = {key: runner for one in sets for key, runner in one.runners.items()}
+    rows, scores, text = map(b"".join, zip(*((one.rows, one.scores, one.text) for one in sets), strict=True))
+    joined = Draws(rows, scores, text, runners, max(one.metrics for one in sets))
+    return joined.take(winners(joined.array))
+
+
+def job_token(key: int, nonce: int) -> int:
+    """Names one job, apart from any other that has had its id."""
+    return key_of(f"{key}/{nonce}")

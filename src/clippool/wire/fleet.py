@@ -1,0 +1,139 @@
+"""What a worker and its task's leader send each other: *frames* go up, and *answers* come down.
+
+The leader puts each draw in one of the worker's *seats*, which it numbers from 0. There are more seats than
+slots, so that a grant can wait for a slot, and an end for its receipt.
+
+Both sides number their messages from 0 within a *session*, which has one leader. Nothing is sent twice.
+Whoever sees a gap begins a new session instead:
+
+1. The worker sends a frame. Its first names no leader, and neither does the first after a gap or a reset.
+2. A leader that cannot place a frame answers with `must_retell`, its own id, and that frame's session.
+3. If that is still its session, the worker begins the next one, with that leader. Frame 0 has a `Hello`,
+   which lists every seat that it holds. The frame's events tell again of each that has started or ended.
+
+A worker obeys only the answers of its present session and leader, and a leader never sends a grant outside
+the session that its row names. So a `Hello` denies every grant of an earlier session that it does not list.
+
+A frame tells of all that happened up to its `clock_s`. So a draw's *age* at its worker's last frame is a
+time by which its score would have been heard. An age is fair only if the time of that frame does not depend
+on the draws. So frames go by the clock, every `beat_s`. Only a new session, a hurried draw's end, a denial
+and leaving go at once. The leader may answer at any time, and does so at least once for each frame.
+"""
+
+import struct
+from enum import IntEnum
+
+import msgspec
+
+from clippool.wire.work import WorkerInfo
+
+MAX_SEATS = 2**16  # of one worker
+MAX_TRACE_BYTES = 8192  # of one draw
+MAX_FRAME_BYTES = 8 * 1024 * 1024
+
+
+class Layout:
+    """Little-endian fields with no padding. Workers use `struct`, and the leader `numpy.dtype(fields)`."""
+
+    def __init__(self, **codes: str) -> None:
+        self.fields = [(name, "<" + code) for name, code in codes.items()]
+        self.struct = struct.Struct("<" + "".join(codes.values()))
+        self.size = self.struct.size
+
+
+# A frame is a FRAME, its EVENTs, their scores as float64, their text, and any `Hello` as msgpack.
+FRAME = Layout(
+    leader="Q",
+    clock_s="d",  # by a clock of the worker's own that never jumps
+    session="I",
+    number="I",
+    events="I",
+    scores="I",
+    text_bytes="I",
+    hello_bytes="I",
+    slots="H",  # that can run rollouts now. 0 while it drains
+    is_leaving="?",  # its last frame. It has told of the end of every draw that it began
+)
+
+
+class Happened(IntEnum):
+    """A seat has at most one STARTED, and then one end. A start and an end in one frame need only the end."""
+
+    STARTED = 1
+    SCORED = 2
+    FAILED = 3  # by its own error, crash or time-out, as `cause` says. So it may get a declared score
+    LOST = 4  # to its worker, its process or its neighbours. It gets no declared score
+    HANDED_BACK = 5  # it raised `RetryLater`
+    STOPPED = 6  # as ordered, and it has cleaned up
+    DENIED = 7  # it never began, and never will
+
+
+EVENT = Layout(
+    seat="I",
+    seconds="f",  # how long it had run by the frame's clock, or by its end
+    retry_s="f",  # of HANDED_BACK
+    uri_bytes="H",  # its text is its `uri` and then its trace, in UTF-8
+    trace_bytes="H",  # the first line of a trace is its error
+    scores="H",  # of SCORED: one for each of the job's metrics, by sorted name. NaN is no score
+    kind="B",  # `Happened`
+    cause="B",  # `model.causes.Cause`
+)
+HELD = Layout(job="Q", rollout="I", draw="I", session="I", seat="I")  # `session` is that of its grant
+
+
+class Hello(msgspec.Struct, frozen=True, gc=False):
+    """Its seats keep their numbers in the new session."""
+
+    worker: WorkerInfo
+    held: bytes = b""  # as HELD
+    jobs: dict[int, str] = {}  # the id of each job in `held`, by token
+
+
+# An answer is an ANSWER, its ORDERs, their shards' names, its briefs, and its refusal in UTF-8.
+ANSWER = Layout(
+    leader="Q",
+    session="I",
+    number="I",
+    beat_s="f",
+    orders="I",
+    text_bytes="I",
+    briefs_bytes="I",
+    refusal_bytes="H",  # why this worker is given no work, if it should say so
+    must_retell="?",  # then it has no orders, and takes no number
+)
+
+
+class Do(IntEnum):
+    """The leader orders these in a seat's own order, so a worker obeys them in the order of their rows."""
+
+    GRANT = 1  # run this draw once a slot is free
+    FORGET = 2  # its end is saved, or is not needed. The seat is free
+    STOP = 3  # and tell of its end as STOPPED, or DENIED. One that has ended needs nothing
+    RECALL = 4  # deny it, unless it has begun
+    HURRY = 5  # tell of its end at once
+
+
+ORDER = Layout(  # all but a GRANT have only `seat` and `kind`
+    job="Q",  # the token of its `Brief`
+    rollout="I",  # as in `model.draws`
+    draw="I",
+    seat="I",
+    timeout_s="f",  # the declared limit, which the worker enforces, or 0
+    name_bytes="H",  # of its shard's name, from `shard_names`
+    kind="B",  # `Do`
+    urgency="B",  # the most urgent waiting grant starts first, and then the earliest
+)
+BRIEF = Layout(job="Q", size="I")  # then a `Brief` of that size, as msgpack
+
+
+class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """What a worker must know of a job. It comes with a grant, unless the worker holds a seat of that job."""
+
+    id: str
+    seed: int  # the job's, from which each shard's is derived
+    per_shard: int
+    params: bytes  # JSON
+    metrics: tuple[str, ...] = ()  # as declared, with the headline first
+    from_job: str | None = None
+    cleanup_s: float | None = None
+    on_error: dict[str, float] | None = None  # the declared scores, for a function that reduces several runs
