@@ -2,7 +2,9 @@
 
 A *draw* is one run of one rollout. Its row is keyed by its rollout's number and its own, which counts that
 rollout's grants from 0. The row is saved as GRANTED before its worker hears of it, and again when it ends.
-Of two rows with one key, the one with the higher epoch wins, then the later stage, then the greater seconds.
+Of two rows with one key, the later stage wins, then the higher epoch, then the greater seconds. An end is
+written only for a grant that is on a quorum, so no other grant of that number is ever sent. A row never
+changes as it is copied, and replicas may pass rows to each other whatever they have promised.
 
 A rollout is *complete* once one of its draws is SCORED and every earlier one is DENIED, LOST or void.
 That draw counts, and the LOST ones before it are the rollout's lost draws.
@@ -37,7 +39,7 @@ DRAW = np.dtype(
         ("runner", "<u8"),  # the `key` of the `Runner` that it was granted to
         ("rollout", "<u4"),  # its shard times the job's rollouts per shard, plus its index in the shard
         ("draw", "<u4"),
-        ("epoch", "<u4"),  # of the leader that wrote this row
+        ("epoch", "<u4"),  # of the leader that made this row
         ("session", "<u4"),  # its runner's, in which it was granted. See `wire.fleet`
         ("generation", "<u4"),  # its job's, when it was granted
         ("seconds", "<f4"),  # the length of a SCORED draw, or the age of a LOST one
@@ -111,7 +113,7 @@ def draw_keys(rows: DrawRows) -> NDArray[np.uint64]:
 def winners(rows: DrawRows) -> NDArray[np.intp]:
     """The place of the row that wins for each draw, in the order of rollout and then draw."""
     keys = draw_keys(rows)
-    order = np.lexsort((rows["seconds"], rows["stage"], rows["epoch"], keys))
+    order = np.lexsort((rows["seconds"], rows["epoch"], rows["stage"], keys))
     return order[np.append(keys[order][1:] != keys[order][:-1], True)] if len(rows) else order
 
 
