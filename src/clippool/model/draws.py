@@ -11,7 +11,7 @@ That draw counts, and the LOST ones before it are the rollout's lost draws.
 """
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from enum import IntEnum
 from typing import get_args
 
@@ -98,6 +98,23 @@ class Draws(msgspec.Struct, frozen=True, gc=False):
             rows.take(places).tobytes(), scores.tobytes(), text.tobytes(), self.runners, self.metrics
         )
 
+    def slices(self, size_bytes: int) -> Iterator["Draws"]:
+        """Its rows in order, about so many bytes at a time. Each slice has all the runners."""
+        rows, score_bytes, start, text_start = self.array, 8 * self.metrics, 0, 0
+        row_bytes = DRAW.itemsize + score_bytes
+        while start < len(rows):
+            ends = (text_sizes(rows[start : start + size_bytes // row_bytes + 1]) + row_bytes).cumsum()
+            count = max(int(ends.searchsorted(size_bytes, "right")), 1)
+            end, text_end = start + count, text_start + ends.item(count - 1) - count * row_bytes
+            yield Draws(
+                self.rows[start * DRAW.itemsize : end * DRAW.itemsize],
+                self.scores[start * score_bytes : end * score_bytes],
+                self.text[text_start:text_end],
+                self.runners,
+                self.metrics,
+            )
+            start, text_start = end, text_end
+
 
 def text_sizes(rows: DrawRows) -> NDArray[np.intp]:
     sizes: NDArray[np.intp] = rows["uri_bytes"].astype(np.intp) + rows["trace_bytes"]
@@ -120,9 +137,12 @@ def winners(rows: DrawRows) -> NDArray[np.intp]:
 def merged(*sets: Draws) -> Draws:
     """Of one job. Merging is commutative and idempotent."""
     runners = {key: runner for one in sets for key, runner in one.runners.items()}
-    rows, scores, text = map(b"".join, zip(*((one.rows, one.scores, one.text) for one in sets), strict=True))
+    columns = [(one.rows, one.scores, one.text) for one in sets]
+    unlike = [one for at, one in enumerate(columns) if one not in columns[:at]]  # replicas mostly agree
+    rows, scores, text = map(b"".join, zip(*unlike, strict=True))
     joined = Draws(rows, scores, text, runners, max(one.metrics for one in sets))
-    return joined.take(winners(joined.array))
+    keys = draw_keys(joined.array)
+    return joined if (keys[1:] > keys[:-1]).all() else joined.take(winners(joined.array))
 
 
 def job_token(key: int, nonce: int) -> int:

@@ -276,7 +276,7 @@ class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     digest: bytes
     is_packed: bool
-    size: int  # in slices if they are packed, and else in bytes
+    size: int  # in slices if they are packed, and else their `length`
     metrics: int = 0  # of its rows, if its pieces bring their workers' names. Else the message has them all
 
 
@@ -299,8 +299,9 @@ class Piece(Message, tag=117):
 
     label: Label
     start: int  # in the units of the label's size
-    data: bytes
+    data: bytes  # a packed slice, or some of the rows
     names: dict[int, Source] = {}
+    rest: Reports | None = None  # the other columns of a `Reports.piece`
 
 
 # Reading
@@ -363,7 +364,7 @@ class Fetch(Message, tag=16):
 
 class Fetched(Message, tag=17):
     reports: Reports | None
-    total_bytes: int = 0  # of the counted reports, or of the blob
+    total_bytes: int = 0  # the `length` of the counted reports, or of the blob
     is_lost: bool = False  # it had late reports of the job, and no replica could mend them
     blob: int = 0  # it has the late reports, packed, in place of `reports`
     has_expired: bool = False  # with `is_lost`: no repair will change that

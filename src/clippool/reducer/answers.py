@@ -36,8 +36,8 @@ from clippool.reducer.tasks import SWEPT_JOBS
 
 def counted_in_memory(state: State, key: int) -> Reports | None:
     """A closed job's counted reports, until they are archived."""
-    unarchived = state.unarchived.get(key)
-    return unarchived.reports if unarchived and unarchived.reports and unarchived.reports.rows else None
+    reports = unarchived.reports if (unarchived := state.unarchived.get(key)) else None
+    return reports if reports and not reports.is_empty else None
 
 
 class Answers:
@@ -172,16 +172,11 @@ class Answers:
                 if not (reports := await self.counted(key)):
                     # Until it has recovered, a disk that an operator brings back may still have them.
                     return Fetched(None) if self._replica.votes_on(key, self._replica.map.version) else None
-                part = reports if sender == self._peers.name else self._slice_from(fetch.start, reports)
-                return Fetched(replace(part, stamps=b""), len(reports.rows))
+                is_small = not fetch.start and reports.size_bytes <= values.SLICE_BYTES
+                part = reports if is_small or sender == self._peers.name else reports.piece(fetch.start)
+                return Fetched(replace(part, stamps=b""), reports.length)
             return await self._late.answer(sender, fetch)
         return None
-
-    def _slice_from(self, start: int, reports: Reports) -> Reports:
-        if reports.size_bytes > values.SLICE_BYTES:
-            return reports.piece(start)
-        names = {} if start else reports.names
-        return Reports(reports.rows[start : start + values.SLICE_BYTES], names, reports.metrics)
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:
         search, epochs, amended = find.search, self._replica.epochs, self._state.amendments

@@ -91,7 +91,7 @@ class Archiver:
                 self.on_bare(
                     (key, closed.closed_ms)
                     for key, closed, reports in jobs
-                    if closed.digest != values.NO_REPORTS and not (reports and reports.rows)
+                    if closed.digest != values.NO_REPORTS and (not reports or reports.is_empty)
                 )
                 for key in keys:
                     del state.unarchived[key]

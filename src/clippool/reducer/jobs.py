@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import io
 import itertools
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
@@ -62,6 +61,7 @@ from clippool.protocol.messages import (
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.joining import Joiner
 from clippool.protocol.reports.late_failures import apart
 from clippool.protocol.reports.redone import fields_of
 from clippool.protocol.reports.reruns import FailedShards, in_format
@@ -755,18 +755,16 @@ class Jobs:
 
     async def _rest_of(self, first: Fetched, holder: str, closed: Closed) -> Reports | None:
         key = key_of(closed.summary.id)
-        if not first.reports or len(first.reports.rows) >= first.total_bytes:
+        if not first.reports or first.reports.length >= first.total_bytes:
             return first.reports
-        rows = io.BytesIO(bytes(first.total_bytes))  # `getvalue` will not copy it
-        rows.write(first.reports.rows)
-        names = dict(first.reports.names)
-        while rows.tell() < first.total_bytes:
-            more = await self._fetch(holder, closed, Fetch(key, late=False, start=rows.tell()))
+        joiner = Joiner(first.total_bytes)
+        joiner.add(first.reports)
+        while joiner.length < first.total_bytes:
+            more = await self._fetch(holder, closed, Fetch(key, late=False, start=joiner.length))
             if not more or not more.reports:
                 return None
-            rows.write(more.reports.rows)
-            names |= more.reports.names
-        return replace(first.reports, rows=rows.getvalue(), names=names)
+            joiner.add(more.reports)
+        return joiner.whole()
 
     async def late(self, closed: Closed, shard: int | None = None) -> Reports:
         """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""

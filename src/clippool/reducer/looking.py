@@ -6,6 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.draws import Draws
+from clippool.model.draws import merged as merged_draws
 from clippool.model.note import Note
 from clippool.model.provenance import Source
 from clippool.protocol.job.notes import add_up
@@ -40,15 +42,19 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
         with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
             names, stamps, page = dict[int, Source](), list[bytes](), first
+            draws = list[Draws]()
             while page[0].step == first[0].step:  # after a redo, it starts again
                 end = min(len(seen), *(one.next or len(seen) for one in page))
                 part = _merged_before(page, end, seen, first[0].redos)
                 rows.write(part.rows)
                 names |= part.names
                 stamps.append(part.stamps)
+                draws.append(part.draws)
                 if end == len(seen):
                     rows.truncate()
-                    whole = Reports(contents_of(rows), names, part.metrics, b"".join(stamps))
+                    whole = Reports(
+                        contents_of(rows), names, part.metrics, b"".join(stamps), merged_draws(*draws)
+                    )
                     return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
                 more = await ask("more_short" if detail == "progress" else "more", end)
                 if isinstance(more, Closed):
@@ -110,7 +116,7 @@ def _merged_before(
         if not (wanted := seen.take(shards, mode="clip") & (shards < end)).all():
             stamps = np.frombuffer(reports.stamps, np.uint64)[wanted].tobytes()
             reports = replace(reports, rows=reports.array.compress(wanted).tobytes(), stamps=stamps)
-        if not sets or reports.rows != sets[0].rows:
+        if not sets or reports.columns != sets[0].columns:
             sets.append(reports)
     return merged(sets, redos) or sets[0]
 

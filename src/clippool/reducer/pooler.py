@@ -24,7 +24,11 @@ OFFER_AT_JOBS, MAX_LENT_JOBS = 4, 4  # a busy sibling answers an offer in about 
 
 
 def _weight(sealed: Sealed) -> int:
-    return costs.weight(sealed.entry.spec, len(sealed.reports.array), sealed.reports.size_bytes)
+    return costs.weight(
+        sealed.entry.spec,
+        len(sealed.reports.array) + len(sealed.reports.draws.array),
+        sealed.reports.size_bytes,
+    )
 
 
 class Pooler:

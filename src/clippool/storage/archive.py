@@ -199,7 +199,7 @@ class Archive:
             counted = {
                 key: Record(key, closed.closed_ms, 0, pack_reports(reports))
                 for key, closed, reports in jobs
-                if reports and reports.rows and self._lacks_reports(key, closed.closed_ms, closed)
+                if reports and not reports.is_empty and self._lacks_reports(key, closed.closed_ms, closed)
             }
             self._counted.store.append(list(counted.values()))
             new = {key: closed for key, closed, _ in jobs if self._results.needs(key)}

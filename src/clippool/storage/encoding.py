@@ -1,15 +1,16 @@
 """Results and reports as the archive stores them, and as repair and backups carry them."""
 
-import io
 import sys
 import threading
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from clippool.model.provenance import Source
+from clippool.protocol.reports.joining import Joiner
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice, unpack_slice
 from clippool.protocol.reports.values import SLICE_BYTES, Closed, Reports, row_dtype
@@ -75,16 +76,29 @@ def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
 
 
 def pack_slices(reports: Reports, *, with_stamps: bool) -> list[bytes]:
+    parts = _slices_of_rows(reports, with_stamps)
+    if reports.size_bytes <= SLICE_BYTES:
+        parts = iter([replace(next(parts), draws=reports.draws)])
+    elif reports.draws.rows:
+        parts = chain(parts, _slices_of_draws(reports))
+    return [pack_slice(part, lambda data: _compress(data, REPORTS_LEVEL)) for part in parts]
+
+
+def _slices_of_rows(reports: Reports, with_stamps: bool) -> Iterator[Reports]:
+    """At least one."""
     size = row_dtype(reports.metrics).itemsize
-    step, slices, names = reports.rows_in(SLICE_BYTES), [], Introductions(reports.names)
+    step, names = reports.rows_in(SLICE_BYTES), Introductions(reports.names)
     for at in range(0, len(reports.rows) // size or 1, step):
         stamps = reports.stamps[8 * at : 8 * (at + step)] if with_stamps else b""
         rows = reports.rows[size * at : size * (at + step)]
         is_last = size * (at + step) >= len(reports.rows)
         named = names.rest() if is_last else names.for_next(reports.array["worker"][at : at + step])
-        part = Reports(rows, named, reports.metrics, stamps)
-        slices.append(pack_slice(part, lambda data: _compress(data, REPORTS_LEVEL)))
-    return slices
+        yield Reports(rows, named, reports.metrics, stamps)
+
+
+def _slices_of_draws(reports: Reports) -> Iterator[Reports]:
+    for at, draws in enumerate(reports.draws.slices(SLICE_BYTES)):
+        yield Reports(metrics=reports.metrics, draws=replace(draws, runners={}) if at else draws)
 
 
 def join_slices(rows_bytes: int, slices: list[bytes]) -> bytes:
@@ -103,12 +117,10 @@ def unpack_reports(packed: bytes) -> Reports:
     if is_one_slice(packed):
         return unpack_slice(packed)
     size, slices = _decode_slices(packed)
-    rows, names, stamps = io.BytesIO(bytes(size)), dict[int, Source](), []
-    for part in map(unpack_slice, slices):
-        rows.write(part.rows)
-        names |= part.names
-        stamps.append(part.stamps)
-    return Reports(rows.getvalue(), names, part.metrics, b"".join(stamps))
+    joiner = Joiner(size)
+    for part in slices:
+        joiner.add(unpack_slice(part))
+    return joiner.whole()
 
 
 class PackedJob(NamedTuple):

@@ -29,6 +29,8 @@ def have_digest(reports: Reports, digest: bytes) -> bool:
 
 def _old_digest(reports: Reports) -> bytes | None:
     rows = reports.array
+    if reports.length > len(reports.rows):
+        return None
     if reports.metrics != 1 or rows["generation"].any() or rows["sample"].any():
         return None
     old = np.zeros(len(rows), ROW)

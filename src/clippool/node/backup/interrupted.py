@@ -139,7 +139,7 @@ def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJo
         shown = replace(shown, result=replace(shown.result, interrupted=True))
     # With the job's nonce it would pass for its result, and close it in a cluster that still runs it.
     closed = replace(closed, body=to_json(shown), nonce=entry.nonce ^ 1, failed=failed.packed, checkpoints={})
-    counted = pack_reports(reports) if reports.rows else None
+    counted = None if reports.is_empty else pack_reports(reports)
     return CheckedJob(closed, PackedJob(pack_closed(closed), counted, None))
 
 

@@ -5,7 +5,6 @@ Such a message is `WithBlob`: it has a `Label` in place of the reports. Its rece
 accepts a value still has its reports on disk, and a message that is sent again costs nothing.
 """
 
-import io
 import math
 from collections.abc import Callable
 from typing import Any
@@ -28,6 +27,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.joining import Joiner
 from clippool.protocol.reports.many_sources import Sources, with_room
 from clippool.protocol.reports.values import RedoDecision, Reports
 
@@ -84,11 +84,11 @@ def with_blob(message: Message) -> tuple[WithBlob, dict[Label, Content]]:
             return proposal
         reports, packed = proposal.reports, proposal.packed
         metrics = 0 if packed else reports.metrics
-        label = Label(proposal.value.digest, bool(packed), len(packed or reports.rows), metrics)
+        label = Label(proposal.value.digest, bool(packed), len(packed) or reports.length, metrics)
         labels.append(label)
         contents[label] = packed or reports
         return Proposal(
-            proposal.value, replace(reports, rows=b"", names={} if label.metrics else reports.names)
+            proposal.value, Reports(b"", reports.names if packed else {}, reports.metrics, reports.stamps)
         )
 
     return WithBlob(encode(_changed(message, emptied)), labels), contents
@@ -102,7 +102,7 @@ class Blob:
         self.content: Content | None = None
         self.logged = 0  # how much of its size
         self.segment: float = math.inf  # of the log, from which on its pieces lie
-        self._gathered: io.BytesIO | list[bytes] = []
+        self._gathered: Joiner | list[bytes] = []
         self._names: Sources = {}
 
     @property
@@ -115,29 +115,29 @@ class Blob:
         if isinstance(content, list):
             return Piece(self.label, start, content[start])
         piece = content.piece(start)
-        return Piece(self.label, start, piece.rows, dict(piece.names) if self.label.metrics else {})
+        rest = replace(piece, rows=b"", names={})
+        return Piece(self.label, start, piece.rows, dict(piece.names) if self.label.metrics else {}, rest)
 
     def add(self, piece: Piece) -> None:
         """Take a piece that is being logged. The first begins afresh, and one out of turn is ignored."""
         label = self.label
         if piece.start not in (0, self.logged):
             return
-        self.logged = piece.start + (1 if label.is_packed else len(piece.data))
+        part = replace(piece.rest or Reports(metrics=label.metrics or 1), rows=piece.data)
+        self.logged = piece.start + (1 if label.is_packed else part.length)
         if self.content is not None:
             return
-        if not piece.start:  # `getvalue` will not copy it
-            self._gathered = [] if label.is_packed else io.BytesIO(bytes(label.size))
-        gathered = self._gathered
-        (gathered.append if isinstance(gathered, list) else gathered.write)(piece.data)
+        if not piece.start:
+            self._gathered = [] if label.is_packed else Joiner(label.size)
+        if isinstance(gathered := self._gathered, list):
+            gathered.append(piece.data)
+        else:
+            gathered.add(part)
         self._names = with_room(self._names)
         self._names.update(piece.names)
         if self.is_logged:
-            self.content = (
-                gathered
-                if isinstance(gathered, list)
-                else Reports(gathered.getvalue(), self._names, label.metrics or 1)
-            )
-            self._gathered = []
+            whole = gathered if isinstance(gathered, list) else replace(gathered.whole(), names=self._names)
+            self.content, self._gathered = whole, []
 
     def offer(self, content: Content) -> None:
         """Give it the whole content, for other reducers to fetch."""
@@ -161,8 +161,11 @@ class Blobs(dict[Label, Blob]):
                 return proposal
             if not isinstance(content := self[label].content, Reports):
                 return replace(proposal, packed=content)
-            names = content.names if label.metrics else proposal.reports.names
-            return replace(proposal, reports=replace(proposal.reports, rows=content.rows, names=names))
+            sent = proposal.reports
+            names = content.names if label.metrics else sent.names
+            return replace(
+                proposal, reports=replace(content, names=names, metrics=sent.metrics, stamps=sent.stamps)
+            )
 
         return _changed(decode_message(message.message), filled)
 

@@ -230,7 +230,9 @@ class Round:
         """A late promise's reports are not needed, but help its sender accept the result and keep a copy."""
         if self.phase is Phase.POOLING:
             self._fill(sender, promise)
-        elif self._sealed and not (promise.reports and promise.reports.rows) and self._fill(sender, promise):
+        elif (
+            self._sealed and (not promise.reports or promise.reports.is_empty) and self._fill(sender, promise)
+        ):
             self._asked_twice.add(sender)
             self._out.messages.append((sender, self._request))
 
@@ -362,7 +364,7 @@ class Round:
     def _accept(self, *, with_reports: bool, checksum: bytes = b"") -> Accept:
         value, reports = self._proposal.value, self._proposal.reports
         # A job from a backup may have no reports to go with its digest. Replicas must not wait for them.
-        sent = reports if with_reports and (reports.rows or isinstance(value, Closed)) else None
+        sent = reports if with_reports and (not reports.is_empty or isinstance(value, Closed)) else None
         version, packed = self._replica.map.version, self._proposal.packed if with_reports else []
         return Accept(version, self.job.key, self.step, self.ballot, value, sent, checksum, packed)
 

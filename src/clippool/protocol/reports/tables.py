@@ -17,9 +17,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
+from clippool.model.draws import merged as merged_draws
 from clippool.model.provenance import Source, extra_bytes
 from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
@@ -648,7 +650,9 @@ class Table:
         if not (self.spare_among and len(kept := self.kept_for_coverage())):
             return reports
         spare = self.spare_among(self._rows_at(kept), self.seen(), self.short_rows())
-        return reports_of(reports.array[~np.isin(reports.array["shard"], spare)], names)
+        return replace(
+            reports_of(reports.array[~np.isin(reports.array["shard"], spare)], names), draws=reports.draws
+        )
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
         self._settle()
@@ -979,6 +983,13 @@ def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
 
 def merged(sets: Sequence[Reports], redos: Sequence[RedoDecision] = ()) -> Reports | None:
     """The sets, merged as a table would. Between reports with no stamps, the earlier set's wins."""
+    reports = _merged_rows(sets, redos)
+    if not (draws := [one.draws for one in sets if one.draws.rows]):
+        return reports
+    return replace(reports or Reports(metrics=draws[0].metrics), draws=merged_draws(*draws))
+
+
+def _merged_rows(sets: Sequence[Reports], redos: Sequence[RedoDecision]) -> Reports | None:
     by_content = {(one.rows, one.stamps): one for one in sets if one.rows}  # replicas mostly agree
     if len(sets := list(by_content.values())) < 2:
         return sets[0] if sets else None

@@ -4,14 +4,14 @@ Each is a map of named fields, so a later release can add some.
 """
 
 import hashlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cache, cached_property
-from itertools import islice
+from itertools import accumulate, islice
 
 import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from clippool.model.censoring import Redos
 from clippool.model.codec import decode_extra
@@ -29,6 +29,8 @@ CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differe
 SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
 SAMPLED_SOURCES = 32  # to estimate the size of a set's provenance, which may be a million records
 
+_NO_DRAWS = Draws()
+
 Losses = dict[int, list[LostDraw]]  # by shard. See `reruns.losses_listed_in`
 
 
@@ -39,55 +41,100 @@ def row_dtype(metrics: int) -> np.dtype[np.void]:
     return np.dtype([("worker" if name == "job" else name, packed[name]) for name in packed.names or ()])
 
 
-def _unpickled(rows: bytes, names: bytes, metrics: int, stamps: bytes) -> "Reports":
-    return Reports(rows, msgspec.msgpack.decode(names, type=dict[int, Source]), metrics, stamps)
+def _unpickled(rest: bytes, *columns: bytes) -> "Reports":
+    return msgspec.msgpack.decode(rest, type=Reports).with_columns(columns)
 
 
-class Reports(msgspec.Struct, frozen=True, gc=False):
+class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """At most one row for each cell, in order. `fold.folded` makes reports of the single rollouts."""
 
     rows: bytes = b""  # as `row_dtype(metrics)`
     names: Mapping[int, Source] = {}  # its rows' sources by key, and perhaps a few others
     metrics: int = 1
     stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
-    draws: Draws = Draws()  # the job's table of draws, or the part of it that goes with these rows
+    draws: Draws = _NO_DRAWS  # the job's table of draws, or the part of it that goes with these rows
 
     @property
     def array(self) -> Rows:
         return np.frombuffer(self.rows, row_dtype(self.metrics))
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self.rows or self.draws.rows)
+
+    @property
+    def columns(self) -> tuple[bytes, ...]:
+        """All that its digest covers. Sources and runners are covered through their keys."""
+        return self.rows, self.draws.rows, self.draws.scores, self.draws.text
+
+    def with_columns(self, columns: Sequence[bytes]) -> "Reports":
+        rows, draw_rows, scores, text = columns
+        draws = Draws(draw_rows, scores, text, self.draws.runners, self.metrics)
+        has_draws = any((draw_rows, scores, text, draws.runners))
+        return replace(self, rows=rows, draws=draws if has_draws else _NO_DRAWS)
+
+    @property
+    def length(self) -> int:
+        """The bytes of its `columns`. Each `piece` is a range of them."""
+        return sum(map(len, self.columns))
+
     def __reduce__(self) -> tuple[object, ...]:
         """Pickling each source by itself takes ten times as long, and holds up the reducer meanwhile."""
-        names = msgspec.msgpack.encode(self.names, enc_hook=as_dict)
-        return _unpickled, (self.rows, names, self.metrics, self.stamps)
+        rest = self.with_columns([b""] * len(self.columns))
+        return _unpickled, (msgspec.msgpack.encode(rest, enc_hook=as_dict), *self.columns)
+
+    def after_rows(self) -> Iterator[bytes | memoryview]:
+        """What its digest takes in after `rows`, a slice at a time. Nothing, if it has only those."""
+        others = self.columns[1:]
+        for column in others:
+            for start in range(0, len(column), SLICE_BYTES):
+                yield memoryview(column)[start : start + SLICE_BYTES]
+        if any(others):
+            yield np.array([*map(len, others), self.metrics], "<u8").tobytes()
 
     def digest(self) -> bytes:
-        return hashlib.sha256(self.rows).digest()
+        digest = hashlib.sha256(self.rows)
+        for data in self.after_rows():
+            digest.update(data)
+        return digest.digest()
 
     @property
     def size_bytes(self) -> int:
-        """Of its rows, and by estimate of its provenance."""
-        if not self.names:
-            return len(self.rows)
+        """Of its columns, and by estimate of its provenance."""
+        return self.length + self._provenance_bytes
+
+    @property
+    def _provenance_bytes(self) -> int:
         sampled = sum(map(extra_bytes, islice(self.names.values(), SAMPLED_SOURCES)))
-        return len(self.rows) + sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
+        return sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
 
     def rows_in(self, size_bytes: int) -> int:
         """How many of its rows take about so many bytes, with their provenance. At least one."""
-        return max(size_bytes * len(self.array) // (self.size_bytes or 1), 1)
+        return max(size_bytes * len(self.array) // (len(self.rows) + self._provenance_bytes or 1), 1)
 
     def piece(self, start: int) -> "Reports":
-        """A slice of its rows from that byte on, with the sources of the rows that end in the slice."""
-        size, is_plain = row_dtype(self.metrics).itemsize, self.size_bytes == len(self.rows)
-        end = start + (SLICE_BYTES if is_plain else self.rows_in(SLICE_BYTES) * size)
-        names = names_of(self.array["worker"][start // size : end // size], self.names)
-        return Reports(self.rows[start:end], names, self.metrics)
+        """A slice of one of its `columns`, from that byte of them all on. Only a `Joiner` can read it.
+
+        It has the sources of the rows that end in it. The first piece has the runners.
+        """
+        size, names, end = row_dtype(self.metrics).itemsize, {}, start + SLICE_BYTES
+        if start < len(self.rows):
+            end = start + self.rows_in(SLICE_BYTES) * size if self._provenance_bytes else end
+            names = names_of(self.array["worker"][start // size : end // size], self.names)
+        columns, firsts = self.columns, accumulate(map(len, self.columns), initial=0)
+        parts = [
+            one[start - first : end - first] if first <= start else b""
+            for one, first in zip(columns, firsts, strict=False)
+        ]
+        return Reports(b"", names, self.metrics, draws=_NO_DRAWS if start else self.draws).with_columns(parts)
 
     def slices(self) -> "Iterator[Reports]":
-        """Its rows, about `SLICE_BYTES` at a time, with no names or stamps."""
+        """Its rows and then its draws, about `SLICE_BYTES` at a time, with no names or stamps."""
         size = row_dtype(self.metrics).itemsize
         for start in range(0, len(self.rows), step := max(SLICE_BYTES // size, 1) * size):
             yield Reports(self.rows[start : start + step], {}, self.metrics)
+        for draws in self.draws.slices(SLICE_BYTES):
+            yield Reports(metrics=self.metrics, draws=draws)
 
 
 NO_REPORTS = Reports().digest()
