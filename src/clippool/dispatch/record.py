@@ -160,4 +160,4 @@ def _has_shared(reports: Reports) -> bool:
 
 
 def _size_bytes(closed: Closed, reports: Reports) -> int:
-    return len(closed.body) + len(reports.rows)
+    return len(closed.body) + len(reports.rows) + len(reports.draws.rows)

@@ -94,7 +94,7 @@ class Refusal(NamedTuple):
 
 def answer(question: Question, jobs: list[Stored]) -> bytes | Refusal:
     try:
-        about_s = REPORT_S * sum(len(one.rows.array) for one in jobs if one.rows)
+        about_s = REPORT_S * sum(len(one.rows.array) + len(one.rows.draws.array) for one in jobs if one.rows)
         return to_json(question.of(map_on_spare_cores(Stored.evaluation, jobs, about_s)))
     except ClippoolError as error:
         return Refusal(error.code, str(error))

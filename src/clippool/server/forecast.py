@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
 from clippool.model.views import Outlook, duration
+from clippool.protocol.reports.singles import cells_in
 from clippool.protocol.reports.values import Reports
 from clippool.scheduler.backlog import Backlog
 from clippool.stopping import looks_of, order_of
@@ -38,7 +39,7 @@ class Forecast(NamedTuple):
 
 def _shares(spec: Spec, reports: Reports) -> tuple[NDArray[np.int64], Floats]:
     """Each row's shard, and the share of that shard that it stands for."""
-    layout, cell = Layout.of(spec), reports.array["shard"].astype(np.int64)
+    layout, cell = Layout.of(spec), cells_in(spec, reports)
     is_whole, per_shard = cell < spec.shards, layout.per_shard or 1
     shard = np.where(is_whole, cell, (cell - spec.shards) // per_shard % spec.shards)
     return shard, np.where(is_whole, 1, (cell < layout.losses_from) / per_shard)
@@ -57,7 +58,7 @@ def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, s
 
 
 class _Pace:
-    """From the times at which a job's reports came. Those taken over from another job have none."""
+    """From the times at which a job's reports came. Draws have none, nor do reports that were taken over."""
 
     def __init__(self, spec: Spec, reports: Reports, now: Moment) -> None:
         (shard, share), group = _shares(spec, reports), spec.group_index()

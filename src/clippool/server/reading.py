@@ -104,7 +104,7 @@ class JobReader:
         return await self._offload(
             costs.pooling_work(
                 spec,
-                costs.weight(spec, len(reports.array), reports.size_bytes),
+                costs.weight_of(spec, reports),
                 _peek,
                 job_id,
                 spec,
@@ -131,7 +131,7 @@ class JobReader:
         facts = delays, _failed_before(found, answer), doubted, self._maps.current.known_format
         listed = await self._offload(
             costs.pooling_work(
-                spec, costs.weight(spec, count, reports.size_bytes), wanted, spec, answer, loop, limit, *facts
+                spec, costs.weight_of(spec, reports), wanted, spec, answer, loop, limit, *facts
             )
         )
         if spec.stop:

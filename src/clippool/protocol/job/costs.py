@@ -4,8 +4,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
+
+from clippool.model.draws import Draws
 from clippool.model.report import packed
 from clippool.model.spec import Spec
+from clippool.protocol.reports.values import Reports
 
 # Measured costs of `conclude`, to within a factor of three.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
@@ -29,6 +33,13 @@ def weight(spec: Spec, reports: int, size_bytes: int) -> int:
     draws = 0 if spec.task else singles or listed
     folding_s = singles * FOLD_S / (LOOKS if spec.stop else 1)
     return reports - singles + int((draws * DRAW_S + folding_s) / VALUE_S)
+
+
+def weight_of(spec: Spec, reports: Reports) -> int:
+    """With its draws, which `pooling_s` prices by the shards that they fill."""
+    drawn = min(len(reports.draws.array), spec.shards)
+    cells_bytes = replace(reports, draws=Draws()).size_bytes
+    return weight(spec, len(reports.array), cells_bytes) + drawn
 
 
 def pooling_s(spec: Spec, reports: int) -> float:

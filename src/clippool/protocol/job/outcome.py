@@ -16,17 +16,21 @@ from clippool.model.note import Note
 from clippool.model.older_causes import with_older_causes
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.result import MetricResult, Redone
-from clippool.model.rollouts import ROLLOUTS_FORMAT
+from clippool.model.rollouts import ROLLOUTS_FORMAT, Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job.checkpoints import left_at_close
+from clippool.protocol.job.drawn_notes import failures_in, with_draws
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
 from clippool.protocol.job.redo_history import with_losses_left
 from clippool.protocol.job.verdicts import redone_for_verdicts
+from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
+from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_at_close, have_failed
 from clippool.protocol.reports.singles import partial_shards
@@ -73,7 +77,8 @@ def redone(redos: list[RedoDecision]) -> list[Redone]:
 def pool_reports(
     spec: Spec, reports: Reports, failed: Failed = None, doubted: frozenset[str] = frozenset()
 ) -> Result:
-    if not reports.rows:
+    """Any draws that are open are still running."""
+    if not (reports := as_cells(spec, reports, STILL_RUNNING)).rows:
         reports = Reports(metrics=len(spec.metric_names) or 1)
     rows, name_of, provenance = for_pooling(spec, reports := folded(spec, reports), failed)
     values = rows["values"]
@@ -141,18 +146,26 @@ def _rollouts_run(sealed: Sealed) -> int | None:
     return max(counted, int(reported.clip(0, spec.most_rollouts or 10**9).sum()))
 
 
-def _failed_shards(sealed: Sealed) -> int:
+def _failed_shards(sealed: Sealed, in_draws: list[int]) -> int:
     """A job that an earlier release accepted knows only its listed failures."""
-    if not sealed.note.failed:
+    if not (sealed.note.failed or in_draws):
         return len(sealed.note.failures)
     has_failed = have_failed(sealed.note.failed, sealed.entry.spec.shards)
+    has_failed[in_draws] = True
     has_failed[sealed.reports.array["shard"]] = False
     return int(has_failed.sum())
 
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, partial = sealed.entry, sealed.note, partial_shards(sealed.entry.spec, sealed.reports)
-    sealed = sealed._replace(reports=(reports := folded(entry.spec, sealed.reports)))
+    draws, reports, failures = sealed.reports.draws, folded(entry.spec, sealed.reports), []
+    if draws.rows:
+        are_lacking = np.ones(entry.spec.shards, bool)
+        are_lacking[reports.array["shard"]], are_lacking[list(partial)] = False, True
+        failures = failures_in(draws, Layout.of(entry.spec).per_shard, are_lacking)
+        runners = distinct(draws.array["runner"].take(drawn_of(draws.array).counted))
+        note = with_draws(note, draws, failures, runners.tolist())
+    sealed = sealed._replace(reports=reports, note=note)
     failed = failed_at_close(entry, note, reports)
     pooled = None if sealed.cause == "cancelled" else _final_result(sealed, failed, partial)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
@@ -166,7 +179,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     result = replace(
         result,
         failures=list(map(untimed, note.failures)),
-        failed_shards=_failed_shards(sealed),
+        failed_shards=_failed_shards(sealed, [one.shard for one in failures]),
         closed_by=result.closed_by or sealed.cause,
         earlier_results=entry.spec.earlier_results,
         closed_at=iso_time(closed_ms),

@@ -17,6 +17,8 @@ from clippool.model.rollouts import AVERAGED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.reports.crews import Runners, cut, objects
+from clippool.protocol.reports.drawn import draws_between
+from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Flags, Ints, Lists, Ranges, has_singles, losses_in, sizes_of
 from clippool.protocol.reports.values import CONFLICTING, Reports
@@ -36,7 +38,7 @@ def folded(
     Quick rollouts arrive first, so whatever decides to stop a job must ask for `only_complete` shards.
     The key of a report that lists its draws is not a hash. It holds only in this set, until `with_own_keys`.
     """
-    if not has_singles(reports, spec.shards):
+    if not has_singles(reports := as_cells(spec, reports), spec.shards):
         return reports
     parts, names, in_parts = [], dict[int, Source](), list(_in_parts(spec, reports))
     sources = [_sources_of(ranges.scores) for ranges in in_parts]
@@ -58,11 +60,13 @@ def rows_of_shard(spec: Spec, reports: Reports, shard: int) -> Reports:
     """All that its fold reads, in a job that takes single rollouts."""
     layout = Layout.of(spec)
     ranges = Ranges.of(layout, reports.array, shard * layout.per_shard, (shard + 1) * layout.per_shard)
-    return Reports(b"".join(rows.tobytes() for rows in ranges), reports.names, reports.metrics)
+    draws = draws_between(reports.draws, shard * layout.per_shard, (shard + 1) * layout.per_shard)
+    return Reports(b"".join(rows.tobytes() for rows in ranges), reports.names, reports.metrics, draws=draws)
 
 
 def differ_from_folds(spec: Spec, reports: Reports, whole: Rows) -> Flags:
     """Whether each of these whole reports differs from what its shard's single rollouts in `reports` give."""
+    reports = as_cells(spec, reports)
     own = np.concatenate(
         [rows_of_shard(spec, reports, shard).array for shard in set(whole["shard"].tolist())]
     )
@@ -85,7 +89,7 @@ def for_folding(spec: Spec, reports: Reports) -> Reports:
     for whole, scores, losses in _in_parts(spec, reports):
         keys = *whole["worker"].tolist(), *_sources_of(scores)[0].tolist(), *losses["worker"].tolist()
         names |= {key: reports.names[key] for key in keys}
-    return Reports(reports.rows, names, reports.metrics)
+    return Reports(reports.rows, names, reports.metrics, draws=reports.draws)
 
 
 def _in_parts(spec: Spec, reports: Reports) -> Iterator[Ranges]:

@@ -4,12 +4,15 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.provenance import LostDraw, Provenance, Source, token_of, worker_of
 from clippool.model.rollouts import AVERAGED, UNSCORED, CountedRollout, Layout, ReportedRollout
 from clippool.model.rows import Rows, rounded_seconds
 from clippool.model.spec import Spec
+from clippool.protocol.reports.drawn import STILL_RUNNING, draws_between
+from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.singles import Flags, Ints, Ranges, losses_of, shards_of_cells
 from clippool.protocol.reports.unfold import are_listed, sizes_of_reports, unfolded
@@ -90,7 +93,9 @@ def listing_of(
 
     `failed` is the job's `reruns.failed_before`.
     """
-    layout, names = Layout.of(spec), reports.names
+    layout = Layout.of(spec)
+    draws = draws_between(reports.draws, first, layout.rollouts if end is None else end)
+    names = (reports := as_cells(spec, replace(reports, draws=draws), STILL_RUNNING, with_uris=True)).names
     if not reports.rows:
         return Listing(spec, Reports(metrics=len(spec.metric_names) or 1).array, {}, {})
     ranges = Ranges.of(layout, reports.array, first, end)

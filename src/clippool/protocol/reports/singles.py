@@ -14,6 +14,7 @@ from clippool.model.rollouts import AVERAGED, SCORED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
+from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.values import CONFLICTING, Reports
 
 Ints = NDArray[np.int64]
@@ -35,7 +36,7 @@ def are_rollouts(rows: Rows) -> Flags:
 
 def has_singles(reports: Reports, shards: int) -> bool:
     """For rows in the order of their cells."""
-    return bool(reports.rows) and int(reports.array["shard"][-1]) >= shards
+    return bool(reports.draws.rows) or (bool(reports.rows) and int(reports.array["shard"][-1]) >= shards)
 
 
 def shards_of_cells(layout: Layout, cells: NDArray[Any]) -> Ints:
@@ -96,8 +97,15 @@ def seen_of(layout: Layout, cells: NDArray[Any]) -> Flags:
 def partial_shards(spec: Spec, reports: Reports) -> ShardSet:
     if not has_singles(reports, spec.shards):
         return ShardSet()
-    layout = Layout.of(spec)
-    return ShardSet.of_sorted(are_partial(layout, seen_of(layout, reports.array["shard"])).nonzero()[0])
+    seen = seen_of(layout := Layout.of(spec), cells_in(spec, reports))
+    return ShardSet.of_sorted(are_partial(layout, seen).nonzero()[0])
+
+
+def cells_in(spec: Spec, reports: Reports) -> Ints:
+    """Those of its rows, and then those of the rollouts that its draws complete."""
+    rows = reports.draws.array
+    drawn = rows["rollout"].take(drawn_of(rows).counted) + spec.shards
+    return np.concatenate([reports.array["shard"], drawn], dtype=np.int64)
 
 
 def arrived_in(layout: Layout, seen: Flags) -> float:

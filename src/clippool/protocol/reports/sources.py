@@ -6,10 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.model.draws import Stage
 from clippool.model.provenance import Provenance, Source, source_key, worker_of
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.pooling.draws import Provenances, column_of
+from clippool.protocol.reports.drawn_cells import source_of
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, with_reruns
@@ -52,6 +54,10 @@ def _are_plain(sources: Iterable[Source]) -> bool:
 
 def sources_in(reports: Reports) -> Iterator[Source]:
     yield from map(reports.names.__getitem__, distinct(reports.array["worker"]).tolist())
+    if reports.draws.rows:
+        rows = reports.draws.array
+        keys = distinct(rows["runner"][rows["stage"] == int(Stage.SCORED)])
+        yield from map(source_of, map(reports.draws.runners.__getitem__, keys.tolist()))
 
 
 def workers_in(reports: Reports) -> set[str]:

@@ -1,0 +1,55 @@
+"""What a job's table of draws says beside its scores: why shards failed, what ran, and with which code."""
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.causes import Cause
+from clippool.model.draws import Draws, Stage
+from clippool.model.job import Failure
+from clippool.model.note import Note, keep_end
+from clippool.protocol.job.notes import Notes
+from clippool.protocol.reports.drawn import texts_of
+
+_OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
+
+
+def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[int]) -> Note:
+    """`runners` are the keys of those whose draws count.
+
+    A draw that was not heard to start did not run, and a score with no length only gives a rollout up.
+    """
+    rows, task_code = draws.array, dict[str, list[str]]()
+    for runner in map(draws.runners.__getitem__, runners):
+        if runner.version:
+            task_code.setdefault(runner.version, []).append(runner.name)
+    stage = np.ascontiguousarray(rows["stage"])
+    seconds, is_open = rows["seconds"], stage == int(Stage.GRANTED)
+    ran = np.count_nonzero(stage == int(Stage.LOST)) + np.count_nonzero(seconds.take(is_open.nonzero()[0]))
+    ran += np.count_nonzero((stage == int(Stage.SCORED)) & (seconds == seconds))
+    (both := Notes()).add(note)
+    both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(ran)}))
+    return replace(both.total(both.failures.listed()), map_ended=note.map_ended)
+
+
+def failures_in(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> list[Failure]:
+    """For each shard that is lacking, a failure of its last rollout that has any and no score."""
+    if not are_lacking.any():
+        return []
+    rows = draws.array
+    at = ((rows["stage"] == int(Stage.LOST)) & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
+    if not len(at := at[are_lacking[rows["rollout"][at] // per_shard]]):
+        return []
+    has_score = (rows["stage"] == int(Stage.SCORED)) & ~np.isnan(draws.score_matrix).all(axis=1)
+    at = at[~np.isin(rows["rollout"][at], rows["rollout"][has_score])]
+    at = at[np.diff(rows["rollout"][at].astype(np.intp) // per_shard, append=-1) != 0]
+    columns = (rows[field][at].tolist() for field in ("rollout", "cause", "runner", "draw"))
+    return [
+        Failure(
+            rollout // per_shard,
+            keep_end(trace.partition("\n")[0] or Cause(cause).name.lower()),
+            draws.runners[runner].name,
+            draw,
+        )
+        for trace, rollout, cause, runner, draw in zip(texts_of(draws, at, "trace"), *columns, strict=True)
+    ]

@@ -1,0 +1,94 @@
+"""Reads a job's table of draws: which rows count, and which are lost draws. `model.draws` has the rule.
+
+The job's redos have been applied to these rows already, so none is void.
+"""
+
+from bisect import bisect_left
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model import limits
+from clippool.model.causes import Cause
+from clippool.model.censoring import MIN_AGE_S
+from clippool.model.draws import SUSPICIONS, DrawRows, Draws, Stage, text_sizes
+from clippool.model.rows import rounded_seconds
+from clippool.model.spans import Ints
+
+# What a draw that is still open is lost to: nothing yet, its job's close, or the close of an earlier job.
+STILL_RUNNING, AT_CLOSE, RESUMED = Cause.NONE, Cause.OVERDUE, Cause.RETRIED
+
+
+class LostRows(NamedTuple):
+    """Lost draws, by rollout and then in the order of their starts."""
+
+    place: Ints  # among the rows
+    rollout: Ints
+    cause: NDArray[np.uint8]
+    age_s: NDArray[np.float64]
+    cut_short: NDArray[np.bool_]
+    suspect: NDArray[np.uint8]
+
+
+class Drawn(NamedTuple):
+    counted: Ints  # the place of each complete rollout's counted draw
+    lost: LostRows  # of those rollouts, and of the others so far
+
+
+def drawn_of(rows: DrawRows, open_as: Cause = AT_CLOSE) -> Drawn:
+    """Rows after a rollout's first score have no say. That score counts only if no earlier draw is open."""
+    rollout, stage = np.ascontiguousarray(rows["rollout"]), np.ascontiguousarray(rows["stage"])
+    is_scored, is_open, is_lost = (stage == int(one) for one in (Stage.SCORED, Stage.GRANTED, Stage.LOST))
+    if open_as:
+        is_lost |= is_open
+    later = (rollout[1:] == rollout[:-1]).nonzero()[0] + 1
+    is_second = np.diff(later, prepend=-1) != 1
+    seconds = is_second.nonzero()[0].take(is_second.cumsum() - 1)  # for each of the `later` rows
+
+    def follow(are_such: NDArray[np.bool_]) -> Ints:
+        """The rows that come after such a row of their rollout."""
+        before = (is_such := are_such.take(later - 1)).cumsum()
+        found: Ints = later.compress(before > (before - is_such).take(seconds))
+        return found
+
+    after_score, after_open = follow(is_scored), follow(is_open)
+    is_scored[after_score] = is_scored[after_open] = is_lost[after_score] = False
+    return Drawn(is_scored.nonzero()[0], _lost_rows(rows, is_lost.nonzero()[0], open_as))
+
+
+def _lost_rows(rows: DrawRows, places: Ints, open_as: Cause) -> LostRows:
+    """An open draw that was not heard to start is dropped whatever its outcome, so its rerun is fair."""
+    own = rows.take(places)
+    seconds, cause, cut_short = own["seconds"], own["cause"].copy(), own["cut_short"].copy()
+    age_s = rounded_seconds(np.minimum(np.fmax(seconds, 0), limits.MAX_DEADLINE_S))
+    if (is_open := own["stage"] == int(Stage.GRANTED)).any():
+        has_run, is_unheard = is_open & (age_s > MIN_AGE_S), is_open & (seconds <= np.float32(MIN_AGE_S))
+        cause[is_open], cut_short[is_open] = Cause.UNACCOUNTED, False
+        cause[has_run], cut_short[has_run] = open_as, open_as == RESUMED
+        cause[is_unheard], age_s[is_unheard] = Cause.PREEMPTED, MIN_AGE_S
+    cause[(cause == 0) | (cause > int(max(Cause)))] = Cause.UNACCOUNTED
+    suspect = own["suspect"] * (own["suspect"] < len(SUSPICIONS))
+    return LostRows(places, own["rollout"].astype(np.intp), cause, age_s, cut_short, suspect)
+
+
+def draws_between(draws: Draws, first: int, end: int) -> Draws:
+    """Those of the rollouts with the numbers from `first` up to `end`."""
+    rows = draws.array
+    start, stop = (bisect_left(rows["rollout"], number) for number in (first, end))
+    if stop - start == len(rows):
+        return draws
+    text_from, text_bytes = (int(text_sizes(own).sum()) for own in (rows[:start], rows[start:stop]))
+    text = draws.text[text_from : text_from + text_bytes]
+    scores = draws.score_matrix[start:stop].tobytes()
+    return Draws(rows[start:stop].tobytes(), scores, text, draws.runners, draws.metrics)
+
+
+def texts_of(draws: Draws, places: Ints, field: str) -> list[str]:
+    """The `uri` of each of these rows, or its `trace`."""
+    rows, text = draws.array, draws.text
+    ends = text_sizes(rows).cumsum().take(places)
+    if field == "uri":
+        ends -= rows["trace_bytes"].take(places)
+    spans = zip((ends - rows[f"{field}_bytes"].take(places)).tolist(), ends.tolist(), strict=True)
+    return [text[start:end].decode(errors="replace") for start, end in spans]

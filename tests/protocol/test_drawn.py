@@ -1,0 +1,109 @@
+"""A job of draws reads as the same rollouts and lost draws would, had they been saved one by one."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from clippool.model.causes import Cause
+from clippool.model.draws import Runner, Stage
+from clippool.model.job import Failure
+from clippool.model.provenance import LostDraw
+from clippool.model.spec import Spec
+from clippool.protocol.job.outcome import conclude, pool_reports
+from clippool.protocol.reports.drawn import RESUMED
+from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.fold import folded, rows_of_shard
+from clippool.protocol.reports.listing import listing_of
+from clippool.protocol.reports.sources import workers_in
+from clippool.server.explaining import counted_reports
+from tests.protocol.drawn import in_cells, random_job, sealed_of, table
+
+SPEC = Spec(2, 60, 0.1, task="t:run", rollouts_per_shard=2, value_range=(0, 1), seed=1)
+A, B = Runner("a", version="1"), Runner("b", version="2")
+PREEMPTED, ERROR = {"cause": Cause.PREEMPTED}, {"cause": Cause.ERROR, "trace": "KeyError: 'x'\n  line 3"}
+
+
+def scored(rollout, runner=A, score=1.0):
+    return rollout, Stage.SCORED, runner, 5.0, score, {}
+
+
+def lost(rollout, how, runner=B):
+    return rollout, Stage.LOST, runner, 2.0, None, how
+
+
+def still_open(rollout, age_s):
+    return rollout, Stage.GRANTED, B, age_s, None, {}
+
+
+def result_of(*rows):
+    return conclude(sealed_of(SPEC, table(rows)), 3).job.result
+
+
+def shown(spec, reports):
+    return list(counted_reports(spec, folded(spec, reports), 0, spec.shards))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_result_is_that_of_the_same_rollouts(seed):
+    spec, reports = random_job(seed, most_shards=60)
+    doubted, failed = frozenset(["w2"] * (seed % 5 == 0)), b"x\x01s\x00\x00\x00A\x00A" * (seed % 7 == 0)
+    own, plain = (
+        conclude(sealed_of(spec, one, doubted=doubted, failed=failed), 3)
+        for one in (reports, in_cells(spec, reports))
+    )
+    from_notes = {"failures": [], "failed_shards": 0, "rollouts_run": 0}
+    assert replace(own.job.result, **from_notes) == replace(plain.job.result, **from_notes)
+    assert (own.workers, own.summary_json) == (plain.workers, plain.summary_json)
+
+
+@pytest.mark.parametrize("seed", range(100, 125))
+def test_a_job_is_shown_as_the_same_rollouts_are(seed):
+    spec, reports = random_job(seed, most_shards=30)
+    closed, running = in_cells(spec, reports), in_cells(spec, reports, open_as=None)
+    assert pool_reports(spec, reports, b"") == pool_reports(spec, running, b"")
+    assert shown(spec, reports) == shown(spec, closed)
+    assert shown(spec, rows_of_shard(spec, reports, 1)) == shown(spec, rows_of_shard(spec, closed, 1))
+    for part in (), (1, spec.most_rollouts + 2):
+        assert (
+            listing_of(spec, reports, b"", *part).counted() == listing_of(spec, closed, b"", *part).counted()
+        )
+    assert workers_in(reports) >= workers_in(closed) - {""}
+    assert as_cells(spec, reports, RESUMED, with_uris=True).rows == in_cells(spec, reports, "retried").rows
+
+
+def test_a_quick_copy_does_not_count_while_the_first_draw_is_open():
+    result = result_of(scored(0, score=0.0), still_open(1, 9.0), scored(1), scored(2), scored(3))
+    assert (result.rollouts, list(result.partial), result.redrawn) == (3, [0], {})
+
+
+def test_the_lowest_scored_draw_counts_and_later_rows_have_no_say():
+    result = result_of(scored(0, score=0.0), lost(0, ERROR), scored(0), scored(1), scored(2), scored(3))
+    assert (result.plain_mean, result.redrawn, result.failures) == (0.75, {}, [])
+
+
+def test_draws_that_are_open_at_the_close_are_listed_with_their_ages():
+    reports = table([scored(0), still_open(1, 9.0), still_open(1, 0), still_open(1, math.nan)])
+    lost = [(one.cause, one.age_s) for one in shown(SPEC, reports)[0].lost]
+    assert lost == [("overdue", 9), ("preempted", 0.001), ("unaccounted", 0)]
+
+
+def test_a_result_says_why_shards_failed_what_ran_and_with_which_code():
+    given_up = lost(2, ERROR), (2, Stage.SCORED, B, math.nan, None, {}), lost(3, ERROR), lost(3, ERROR)
+    result = result_of(lost(0, ERROR), scored(0), scored(1, B), *given_up, still_open(3, 0))
+    assert (result.failures, result.failed_shards) == ([Failure(1, "KeyError: 'x'", "b", 1)], 1)
+    assert (result.redrawn, result.task_code) == ({"error": 1}, {"1": ["a"], "2": ["b"]})
+    assert result.rollouts_run == 6
+
+
+def test_draws_go_on_from_the_cells_that_a_job_took_over():
+    taken = in_cells(SPEC, table([scored(0, score=0.0), still_open(1, 9.0)]), "retried")
+    reports = replace(taken, draws=table([scored(0, B), lost(1, PREEMPTED), scored(1)]).draws)
+    first, second = listing_of(SPEC, reports).counted()
+    assert (first.scores, first.worker, second.scores) == (0, "a", 1)
+    earlier, own = (
+        LostDraw(1, "retried", 9, ("b", ""), cut_short=True),
+        LostDraw(1, "preempted", 2, ("b", "")),
+    )
+    assert second.lost == (earlier, own)
+    assert conclude(sealed_of(SPEC, reports), 3).job.result.redrawn == {"retried": 1}
