@@ -1,0 +1,84 @@
+"""What a job's redos make of its draws.
+
+A redo voids the draws that were granted before it, to a worker that it names or in a shard that it names.
+That depends only on the row and the decision. So a table keeps its void rows as they came, and a row that
+turns up after the redo is void on every replica alike.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.causes import Cause
+from clippool.model.censoring import MIN_AGE_S
+from clippool.model.draws import DrawRows, Draws, Runner, Stage
+from clippool.protocol.reports.redone import shards_of
+from clippool.protocol.reports.values import RedoDecision
+
+Flags = NDArray[np.bool_]
+
+_CENSORING = Cause.PREEMPTED, Cause.SLOW_WORKER
+_MIN_AGE_S = np.float32(MIN_AGE_S)
+
+
+def _by_generation(redos: Sequence[RedoDecision]) -> list[tuple[int, RedoDecision]]:
+    """Each with the generation that it began."""
+    return list(enumerate((one for one in redos if one.request), 1))
+
+
+def _of_redone_workers(rows: DrawRows, runners: Mapping[int, Runner], redos: Sequence[RedoDecision]) -> Flags:
+    redone_in = {name: at for at, one in _by_generation(redos) for name in one.without}
+    named = runners.items() if redone_in else ()
+    if not (pairs := sorted((key, redone_in[one.name]) for key, one in named if one.name in redone_in)):
+        return np.zeros(len(rows), bool)
+    keys, generations = np.array(pairs, np.uint64).T
+    at = keys.searchsorted(rows["runner"]).clip(max=len(keys) - 1)
+    found: Flags = (keys.take(at) == rows["runner"]) & (rows["generation"] < generations.take(at))
+    return found
+
+
+def _in_redone_shards(rows: DrawRows, redos: Sequence[RedoDecision], per_shard: int) -> Flags:
+    found = np.zeros(len(rows), bool)
+    for generation, redo in _by_generation(redos) if len(rows) else ():
+        if redo.shards or redo.packed:
+            (firsts, lasts), shards = shards_of(redo).edges.T, rows["rollout"] // per_shard
+            at = firsts.searchsorted(shards, "right") - 1
+            found |= (at >= 0) & (shards <= lasts.take(at)) & (rows["generation"] < generation)
+    return found
+
+
+def void_rows(
+    rows: DrawRows, runners: Mapping[int, Runner], redos: Sequence[RedoDecision], per_shard: int
+) -> Flags:
+    """Whether each row is void. `redos` are the job's decisions so far, one for each step."""
+    return _of_redone_workers(rows, runners, redos) | _in_redone_shards(rows, redos, per_shard)
+
+
+def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> Draws:
+    """The draws as a reader that knows nothing of the redos must see them.
+
+    A void draw becomes DENIED, with the cause RETRIED if it had run to an end. But a lost one stays where
+    `Redos.outlasting` would keep it, with the age that this leaves it.
+    """
+    if not any(one.request for one in redos):
+        return draws
+    rows = draws.array
+    of_workers, are_named = (
+        _of_redone_workers(rows, draws.runners, redos),
+        _in_redone_shards(rows, redos, per_shard),
+    )
+    if not len(places := (of_workers | are_named).nonzero()[0]):
+        return draws
+    void, are_named = rows.take(places), are_named.take(places)
+    seconds, are_censored = void["seconds"], np.isin(void["cause"], _CENSORING)
+    restarted_in = max((at for at, one in _by_generation(redos) if not one.kept), default=0)
+    are_afresh = are_named & are_censored & ((seconds == _MIN_AGE_S) | (void["generation"] < restarted_in))
+    stay = (void["stage"] == Stage.LOST) & ~are_afresh
+    have_ages = stay & (seconds > _MIN_AGE_S) & (are_censored | void["cut_short"])
+    seconds[have_ages] = _MIN_AGE_S * (are_censored & ~are_named)[have_ages]
+    void["cause"][~stay & (void["stage"] >= Stage.LOST)] = Cause.RETRIED
+    seconds[~stay], void["stage"][~stay] = 0, Stage.DENIED
+    (rows := rows.copy())[places] = void
+    return replace(draws, rows=rows.tobytes())
