@@ -10,12 +10,15 @@ from clippool.model.draws import Runner, Stage
 from clippool.model.job import Failure
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import Spec
+from clippool.protocol.consensus.taking_over import taken_over
 from clippool.protocol.job.outcome import conclude, pool_reports
 from clippool.protocol.reports.drawn import RESUMED
 from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.fold import folded, rows_of_shard
 from clippool.protocol.reports.listing import listing_of
 from clippool.protocol.reports.sources import workers_in
+from clippool.protocol.reports.values import Reports
+from clippool.reducer.resuming import Resumed
 from clippool.server.explaining import counted_reports
 from tests.protocol.drawn import in_cells, random_job, sealed_of, table
 
@@ -107,3 +110,24 @@ def test_draws_go_on_from_the_cells_that_a_job_took_over():
     )
     assert second.lost == (earlier, own)
     assert conclude(sealed_of(SPEC, reports), 3).job.result.redrawn == {"retried": 1}
+
+
+def resumed(rows, more_rows, **changes):
+    """The rollouts of a job that takes over these `rows`, and then draws more."""
+    old, spec = conclude(sealed_of(SPEC, table(rows), "cancelled"), 3), replace(SPEC, **changes)
+    taken = taken_over(spec, Resumed(spec, old).rows(table(rows)), Reports(), old=SPEC).reports
+    return listing_of(spec, replace(taken, draws=table(more_rows).draws)).counted()
+
+
+def test_a_resumed_job_keeps_scores_uris_and_lost_draws_in_its_own_layout():
+    rows = lost(1, PREEMPTED), (1, Stage.SCORED, A, 5.0, 0.5, {"uri": "s3://1"}), still_open(2, 9.0)
+    kept, redrawn = resumed(rows, [scored(3)], rollouts_per_shard=3)
+    assert (kept.rollout, kept.scores, kept.uri, kept.lost[0].age_s) == (1, 0.5, "s3://1", 2)
+    assert (redrawn.shard, redrawn.lost) == (1, (LostDraw(0, "retried", 9, ("b", ""), cut_short=True),))
+
+
+def test_a_worker_that_is_left_out_takes_away_its_scores_and_its_ages_but_no_loss():
+    rows = lost(0, PREEMPTED, A), scored(0, B), scored(0), lost(1, PREEMPTED), scored(1)
+    again, kept = resumed(rows, [scored(0, score=0.0)], without_workers=["b"])
+    assert (again.scores, again.lost) == (0, (LostDraw(0, "preempted", 2, ("a", "")),))
+    assert kept.lost == (LostDraw(1, "preempted", 0.001, ("b", "")),)

@@ -24,11 +24,7 @@ OFFER_AT_JOBS, MAX_LENT_JOBS = 4, 4  # a busy sibling answers an offer in about 
 
 
 def _weight(sealed: Sealed) -> int:
-    return costs.weight(
-        sealed.entry.spec,
-        len(sealed.reports.array) + len(sealed.reports.draws.array),
-        sealed.reports.size_bytes,
-    )
+    return costs.weight_of(sealed.entry.spec, sealed.reports)
 
 
 class Pooler:

@@ -12,6 +12,7 @@ from clippool.model.ranges import ids_in
 from clippool.model.spec import Spec
 from clippool.protocol.consensus.taking_over import losses_left_out
 from clippool.protocol.job.redo_history import after_redos
+from clippool.protocol.reports.drawn_cells import as_resumed
 from clippool.protocol.reports.values import Closed, Losses, Reports
 from clippool.scheduler.jobs import checkpoints
 
@@ -29,6 +30,7 @@ class Resumed:
         self._left_out = set(ids_in(spec.without_shards or [], spec.shards, "without_shards").tolist())
 
     def rows(self, reports: Reports) -> Reports:
+        reports = as_resumed(self._old.spec, reports, set(self._spec.without_workers or ()))
         return after_redos(reports, self._redos) if self._old.spec.task else reports
 
     def losses(self, counted: Reports) -> Losses:

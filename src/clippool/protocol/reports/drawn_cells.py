@@ -58,7 +58,8 @@ def as_cells(spec: Spec, reports: Reports, open_as: Cause = AT_CLOSE, *, with_ur
 
 def as_resumed(old: Spec, reports: Reports, without: Container[str]) -> Reports:
     """The cells that a `from_job` may take over. A left-out worker's rollouts keep the draws lost before."""
-    draws, rows = reports.draws, reports.draws.array
+    if not len(rows := (draws := reports.draws).array):
+        return reports
     left_out = np.array([key for key, one in draws.runners.items() if one.name in without], np.uint64)
     counted = drawn_of(rows).counted
     counted = counted[np.isin(rows["runner"].take(counted), left_out)]
