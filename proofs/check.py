@@ -24,6 +24,8 @@ OTHER_MODELS = {
     "LOST": "lost.pml",
     "MEMBERS": "members.pml",
     "SEATS": "seats.pml",
+    "EPOCHS": "epochs.pml",
+    "SESSIONS_OF_A_WORKER": "sessions.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -37,6 +39,8 @@ GROW = f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SPARES=2"
 SHRINK = f"{ENTRY} ROUNDS=1 PAIRS RESIZES=1 SLOTS=5"
 TWO_RIVALS = "RIVALS WORKERS=2 REDOS=1"
 COSTLY = "ROLLOUTS BAD_WHOLE COSTLY"
+THREE_LEADERS = "EPOCHS LEADERS=3 NUMBERS=1"
+SESSIONS = "SESSIONS_OF_A_WORKER"
 FENCE = f"{ENTRY} ROUNDS=1 ABSENCES=1 NO_PREPARES BARE_QUORUM"
 
 SMALL = {
@@ -73,6 +77,11 @@ SMALL = {
     "lost assignment": "DELIVERY",
     "saved grants": "GRANTS",
     "derived losses": "DRAWS",
+    "two leaders, ages": "EPOCHS AGES",
+    "two leaders, redo": "EPOCHS REDO",
+    "two leaders, empty disk": "EPOCHS WIPE",
+    "three leaders, copies": f"{THREE_LEADERS} COPIES",
+    "a worker's sessions": SESSIONS,
     "lost result, empty disk": "LOST",
     "lost result, old copy": "LOST OLD_COPY",
     "three seats": "SEATS SIZE=3",
@@ -140,6 +149,8 @@ LARGE = {
     "fence, two proposers": f"{ENTRY} ABSENCES=1 NO_READ",
     "fence, two restarts": f"{FENCE} RESTARTS=2 FENCED_FIRST",
     "fence, move": f"{FENCE} {MOVE} RESTARTS=1 FENCED_FIRST",
+    "two leaders, copies, empty disk": "EPOCHS COPIES WIPE",
+    "three leaders, copies, empty disk": f"{THREE_LEADERS} COPIES WIPE",
     "ledger, a member returns": "LEDGER",
     "ledger, two machines": "LEDGER ENTRIES=2 STOPS=3 MACHINES",
     "ledger, the fenced disk is bad": "LEDGER BAD=2",
@@ -252,6 +263,18 @@ BUGS = {
     "ONE_REPLICA_IS_TOLD": ("DELETION_LEASE", "returned_deletion_holds"),
     "NO_WAIT_FOR_LEASES": ("DELETION_LEASE", "returned_deletion_holds"),
     "LEASE_FROM_THE_ANSWER": ("DELETION_LEASE", "returned_deletion_holds"),
+    "NO_FENCE": ("EPOCHS", "started_draw_is_listed"),
+    "GRANT_SENT_UNSAVED": ("EPOCHS", "started_draw_is_listed"),
+    "END_OVERTAKES_GRANT": ("EPOCHS", "started_draw_is_listed"),
+    "NO_WRITE_BACK": ("EPOCHS", "acknowledged_score_is_kept"),
+    "EPOCH_BEFORE_STAGE": (f"{THREE_LEADERS} COPIES", "ended_job_is_complete"),
+    "PROMISE_STAYS_BEHIND": ("EPOCHS WIPE", "started_draw_is_listed"),
+    "FIRST_SCORE_COMPLETES": ("EPOCHS", "ended_job_is_complete"),
+    "ANY_GENERATION": ("EPOCHS REDO", "ended_job_is_complete"),
+    "AGES_GO_ALONE": ("EPOCHS AGES", "ages_follow_scores"),
+    "ANY_HELLO_DENIES": (SESSIONS, "denied_draw_never_starts"),
+    "OLD_SESSION_OBEYED": (SESSIONS, "denied_draw_never_starts"),
+    "GRANT_OUTLIVES_SESSION": (SESSIONS, "denied_draw_never_starts"),
     "HELD_IS_SAVED": ("GRANTS", "granted_draw_is_listed"),
     "MOVE_FORGETS_GRANT": ("GRANTS", "granted_draw_is_listed"),
     "LOSS_NEEDS_A_CAUSE": ("DRAWS", "rerun_is_listed"),
