@@ -1,0 +1,124 @@
+"""Claims jobs from their replicas for a leader. Claims that are made together share their messages."""
+
+import asyncio
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import partial
+
+from clippool.model.draws import Draws
+from clippool.model.errors import Conflict, Unavailable
+from clippool.model.rollouts import Layout
+from clippool.model.spec import key_of
+from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.draws.claims import Reading
+from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Reconcile, Written
+from clippool.protocol.reports.values import Closed, Entry
+from clippool.protocol.timing import CALL_TIMEOUT_S, TRANSFER_S_PER_SHARD, backoff_s
+from clippool.reducer.process import Reducer
+from clippool.reducer.tasks import resolve, within
+
+MAX_TRIES = 8
+RECONCILE_FROM_TRY = 2
+CLAIMED_ROLLOUTS, CLAIMED_JOBS = 500_000, 200  # in one message, which a replica answers in one step
+FETCHED_ROLLOUTS = 10_000  # likewise
+
+
+@dataclass
+class _Try:
+    """Of one job, in one version of the map."""
+
+    entry: Entry
+    epoch: int
+    done: "asyncio.Future[None]"
+    quorum: int = 0
+    awaited: set[str] = field(default_factory=set)
+    promises: dict[int, dict[str, HeldDraws]] = field(default_factory=dict)  # by generation and replica
+    outbid_by: int = 0
+    is_closed: bool = False
+
+    def hear(self, reducer: str, held: HeldDraws | None) -> None:
+        self.awaited.discard(reducer)
+        if held and held.outcome == Outcome.TAKEN and held.nonce == self.entry.nonce:
+            self.promises.setdefault(len(held.redos), {})[reducer] = held
+        elif held:
+            self.outbid_by = max(self.outbid_by, held.promised)
+            self.is_closed |= held.outcome in (Outcome.TAKEN, Outcome.CLOSED)
+        if self.is_closed or self.outbid_by >= self.epoch or not self.awaited or self.agreeing():
+            resolve(self.done)
+
+    def agreeing(self) -> dict[str, HeldDraws]:
+        return next((some for some in self.promises.values() if len(some) >= self.quorum), {})
+
+
+class Claims:
+    def __init__(self, reducer: Reducer) -> None:
+        self._peers, self._maps, self._quorum = reducer.peers, reducer.maps, reducer.quorum
+        self._tasks, self._unsent = reducer.tasks, list[_Try]()
+
+    async def claim(self, entry: Entry) -> tuple[int, Reading]:
+        """The epoch that a quorum has promised, and what it held. All of that is then on a quorum."""
+        key, epoch, loop = key_of(entry.id), 1, asyncio.get_running_loop()
+        timeout_s = CALL_TIMEOUT_S + TRANSFER_S_PER_SHARD * Layout.of(entry.spec).rollouts
+        for tries in range(1, MAX_TRIES + 1):
+            reducers, one = self._quorum.placement(key).reducers, _Try(entry, epoch, loop.create_future())
+            if not self._unsent:
+                self._tasks.spawn(self._send())
+            self._unsent.append(one)
+            await within(timeout_s, one.done)
+            if one.is_closed:
+                raise Conflict(f"job {entry.id!r} has closed")
+            if held := dict(one.agreeing()):
+                reading = Reading(entry, epoch, list(held.values()))
+                await self._write_back(key, reading, list(held))
+                return epoch, reading
+            if tries >= RECONCILE_FROM_TRY:
+                self._peers.tell_each((name, Reconcile([key])) for name in reducers)
+            if tries > 1 or one.outbid_by < epoch:  # a first try only learns the last leader's epoch
+                await asyncio.sleep(backoff_s(tries))
+            epoch = max(epoch, one.outbid_by) + 1
+        raise self._quorum.unavailable(key)
+
+    async def _send(self) -> None:
+        unsent, self._unsent, partition_map = self._unsent, [], self._maps.current
+        groups, sizes = defaultdict[str, list[dict[int, _Try]]](lambda: [{}]), defaultdict[str, int](int)
+        for one in unsent:
+            placement = partition_map.placement_of(key := key_of(one.entry.id))
+            one.quorum, one.awaited = placement.quorum, set(placement.reducers)
+            for name in placement.reducers:
+                last = groups[name][-1]
+                if sizes[name] > CLAIMED_ROLLOUTS or len(last) >= CLAIMED_JOBS or key in last:
+                    groups[name].append({})
+                    sizes[name] = 0
+                groups[name][-1][key] = one
+                sizes[name] += Layout.of(one.entry.spec).rollouts
+        for name in sorted(groups, key=self._peers.name.__eq__):
+            for group in groups[name]:
+                claim = Claim(partition_map.version, {key: one.epoch for key, one in group.items()})
+                self._peers.ask(name, claim, partial(_hear, group, name))
+
+    async def _write_back(self, key: int, reading: Reading, reducers: list[str]) -> None:
+        fetched = []
+        for name, rollouts in zip(reducers, reading.lone_scores(), strict=True):
+            for start in range(0, len(rollouts), FETCHED_ROLLOUTS):
+                some = rollouts[start : start + FETCHED_ROLLOUTS]
+                got = await self._peers.call(name, GetDraws(self._maps.current.version, key, some.tobytes()))
+                if not isinstance(got, GotDraws):
+                    raise self._quorum.unavailable(key)
+                fetched.append(got.draws)
+        for draws in reading.write_backs(fetched):
+            await self._save(key, reading, draws)
+
+    async def _save(self, key: int, reading: Reading, draws: Draws) -> None:
+        answers = await self._quorum.ask(key, partial(reading.write_of, draws), _outcomes)
+        if isinstance(answers, Closed) or answers[0].outcomes != bytes([Outcome.TAKEN]):
+            raise Unavailable("the job changed while its leader read it")
+
+
+def _outcomes(answer: Written) -> bytes:
+    return answer.outcomes
+
+
+def _hear(tries: dict[int, _Try], reducer: str, answer: object) -> None:
+    held = answer.jobs if isinstance(answer, Claimed) else {}
+    for key, one in tries.items():
+        one.hear(reducer, held.get(key))

@@ -1,0 +1,63 @@
+"""A leader's changes that are not on a quorum yet, as columns for all of its jobs."""
+
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.draws import DRAW, DrawRows, Stage, draw_keys, text_sizes
+from clippool.model.spans import Ints, take_spans
+
+Flags = NDArray[np.bool_]
+
+
+class Backlog(NamedTuple):
+    """Each row has its job's handle, its job's count of metrics, and the number of its `Changes`."""
+
+    rows: DrawRows = np.zeros(0, DRAW)
+    handles: Ints = np.zeros(0, np.intp)
+    metrics: Ints = np.zeros(0, np.intp)
+    numbers: Ints = np.zeros(0, np.intp)
+    scores: NDArray[np.float64] = np.zeros(0)
+    text: NDArray[np.uint8] = np.zeros(0, np.uint8)
+
+    def plus(self, later: "Backlog") -> "Backlog":
+        if not len(self.rows):
+            return later
+        pairs: Iterable[Any] = zip(self, later, strict=True)
+        return Backlog._make(map(np.concatenate, pairs))
+
+    def take(self, places: Ints) -> "Backlog":
+        return Backlog(
+            self.rows.take(places),
+            self.handles.take(places),
+            self.metrics.take(places),
+            self.numbers.take(places),
+            take_spans(self.scores, self.metrics, places),
+            take_spans(self.text, text_sizes(self.rows), places),
+        )
+
+    def only(self, are_kept: Flags) -> "Backlog":
+        if are_kept.all():
+            return self
+        return self.take(are_kept.nonzero()[0]) if are_kept.any() else Backlog()
+
+    def last_number_within(self, are_wanted: Flags, size_bytes: int) -> int | None:
+        """Of the wanted rows that fit, though never less than the first's. None if all fit."""
+        if len(self.text) + self.scores.nbytes + self.rows.nbytes <= size_bytes:
+            return None
+        sizes = (text_sizes(self.rows) + 8 * self.metrics + DRAW.itemsize).compress(are_wanted)
+        numbers = self.numbers.compress(are_wanted)
+        if (over := int(sizes.cumsum().searchsorted(size_bytes, "right"))) == len(numbers):
+            return None
+        return max(int(numbers[over]) - 1, int(numbers[0]))
+
+    def early_ends(self) -> Ints:
+        """The places of the rows that end a draw whose grant is still here."""
+        if not len(self.rows) or self.numbers[0] == self.numbers[-1]:
+            return np.zeros(0, np.intp)
+        order = np.lexsort((self.rows["stage"], keys := draw_keys(self.rows), self.handles))
+        handles, keys, stages = self.handles.take(order), keys.take(order), self.rows["stage"].take(order)
+        follows = (handles[1:] == handles[:-1]) & (keys[1:] == keys[:-1])
+        return order[1:].compress(follows & (stages[:-1] == Stage.GRANTED) & (stages[1:] > Stage.GRANTED))
