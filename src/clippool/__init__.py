@@ -42,7 +42,7 @@ if TYPE_CHECKING:
     from clippool.model.shardset import ShardSet
     from clippool.pooling import pool
 
-__version__ = "0.15.0"
+__version__ = "0.16.0.dev0"
 
 __all__ = [
     "EVERY_ROLLOUT",

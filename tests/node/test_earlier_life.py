@@ -1,15 +1,12 @@
 """A disk from before a cluster was started afresh harms nothing, and is kept."""
 
 import shutil
-from contextlib import closing
 
-import psutil
 import pytest
 
 import clippool
 from clippool.node.local import LocalCluster
-from tests.migration.releases import prefix_of
-from tests.node.harness import cli, eventually, settle, waiting
+from tests.node.harness import cli, eventually, waiting
 
 pytestmark = pytest.mark.integration
 
@@ -67,15 +64,3 @@ def test_a_kept_folder_starts_a_new_life_after_a_command_has_changed_its_nodes(t
         cli("cluster", "recover", cluster.dir)
         cluster.wait_healthy()
         assert finish(cluster, ["job"], 1)
-
-
-@pytest.mark.parametrize("old", ["n1", "n2"])
-def test_a_node_of_the_release_before_founds_the_same_ledger(tmp_path, old):
-    cluster = LocalCluster(tmp_path, reducers=1, prefix=lambda name: prefix_of("0.12.0") * (name == old))
-    with closing(cluster):
-        cluster.start(*cluster.names)
-        settle(cluster)
-        commands = [psutil.Process(cluster.ledger_pid(name)).cmdline() for name in cluster.names]
-        assert (
-            len({flag for one in commands for flag in one if flag.startswith("--initial-cluster-token")}) == 1
-        )

@@ -57,7 +57,9 @@ def test_a_rotation_adds_no_second_token_after_the_old_one_was_revoked():
     assert not asyncio.run(main(Ledger({})))
 
 
-def test_an_upgrade_that_was_held_again_is_not_finished():
+def test_an_upgrade_that_was_held_again_is_not_finished(monkeypatch):
+    monkeypatch.setattr(upgrades, "OLDEST_PEER_FORMAT", FORMAT - 1)
+
     async def main(ledger):
         await swap_map(ledger, None, PartitionMap(1, [], [], [], known_format=FORMAT - 1).hold())
         await overtake(ledger, upgrades.finish(ledger), upgrades.hold(ledger))

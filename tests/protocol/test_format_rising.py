@@ -1,13 +1,20 @@
 """The format rises only when every member runs this release, also those that hold no partition."""
 
+import pytest
 from msgspec.structs import replace
 
 from clippool.model.spec import FORMAT
+from clippool.protocol.placement import partitions
 from clippool.protocol.placement.partitions import Run
 from clippool.protocol.placement.recovery import DiskHistory
 from tests.protocol.cluster import NAMES, first_map
 
 SPARE = "d/0"
+
+
+@pytest.fixture(autouse=True)
+def upgrades_roll_from_the_format_before(monkeypatch):
+    monkeypatch.setattr(partitions, "OLDEST_PEER_FORMAT", FORMAT - 1)
 
 
 def upgraded_but_for_a_spare():
@@ -23,6 +30,13 @@ def test_a_member_with_no_partition_holds_the_upgrade_open_until_it_is_upgraded(
     assert partition_map.known_format == FORMAT - 1
     assert partition_map.excuse_all_but([*NAMES, SPARE]) is None
     assert partition_map.claim(SPARE, 2).known_format == FORMAT
+
+
+def test_one_that_missed_the_upgrade_before_is_named_as_holding_this_one_open():
+    partition_map = upgraded_but_for_a_spare()
+    partition_map = replace(partition_map, runs=partition_map.runs | {SPARE: Run(1, -1, FORMAT - 2)})
+    assert (partition_map.upgrade, partition_map.outdated) == ("rolling", [SPARE])
+    assert replace(partition_map, known_format=FORMAT).upgrade is None
 
 
 def test_one_that_was_removed_or_given_up_does_not():

@@ -72,18 +72,17 @@ def test_an_operator_needs_only_one_nodes_certificate(lab, tmp_path):
     cli("cluster", "backup", tmp_path / "copy", tmp_path / "backup")
 
 
-def test_the_certificates_of_0_9_work_through_a_rolling_upgrade(tmp_path):
+def test_the_certificates_of_0_9_work_after_the_upgrade(tmp_path):
     old = {"n1", "n2", "n3"}
     with Lab(tmp_path, prefix=lambda name: prefix_of("0.9.0") if name in old else []) as lab:
         issue(lab.dir / "tls", "wiki", "wiki.example")
         assert all(answer(lab, port, "wiki") for port in PORTS)
         assert "upgraded" in lab.tokens_verb("add", "fleet", "--teams", "red", code=1).stderr
-        for name in lab.names:
-            lab.stop(name)
-            old.remove(name)
-            lab.start(name)
-            lab.wait_healthy()
-            settle(lab)
-            with lab.client() as client:
-                assert client.submit(name, shards=1, deadline_s=600).cancel().status == "cancelled"
+        lab.stop(*lab.names)
+        old.clear()
+        lab.start(*lab.names)
+        lab.wait_healthy()
+        settle(lab)
+        with lab.client() as client:
+            assert client.submit("job", shards=1, deadline_s=600).cancel().status == "cancelled"
         assert not any(answer(lab, port, "wiki") for port in PORTS)

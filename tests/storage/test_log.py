@@ -22,9 +22,9 @@ def small_segments(monkeypatch):
     monkeypatch.setattr(log_module, "IDLE_AFTER_S", 3600)  # an earlier run's thread lives on here
 
 
-@pytest.fixture(autouse=True, params=[2, 3], ids="format {}".format)
+@pytest.fixture(autouse=True, params=[2, 4], ids="format {}".format)
 def format(request, monkeypatch):
-    monkeypatch.setitem(globals(), "WRITES_LATEST", request.param == 3)
+    monkeypatch.setitem(globals(), "WRITES_LATEST", request.param == 4)
     return request.param
 
 
@@ -144,10 +144,10 @@ def test_damage_is_remembered_until_its_segments_are_dropped(tmp_path):
 
 def test_a_block_of_a_later_format_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(log_module, "FORMAT", 4)
+        patch.setattr(log_module, "FORMAT", 5)
         patch.setitem(globals(), "WRITES_LATEST", True)
         write(tmp_path, BLOCKS)
-    with pytest.raises(LaterFormat, match="format 4, which needs a later release"):
+    with pytest.raises(LaterFormat, match="format 5, which needs a later release"):
         replay(tmp_path)
 
 
@@ -286,7 +286,7 @@ def test_a_log_changes_format_as_it_runs_and_never_changes_back(tmp_path):
     asyncio.run(run(b"a", None, b"b"))
     asyncio.run(run(b"c"))
     paths = sorted(tmp_path.glob("*.log"))
-    assert [blocks.read_segment(int(path.stem), path.read_bytes()).format for path in paths] == [2, 3, 3]
+    assert [blocks.read_segment(int(path.stem), path.read_bytes()).format for path in paths] == [2, 4, 4]
     assert replay(tmp_path) == ([b"a", b"b", b"c"], True)
 
 
@@ -321,5 +321,5 @@ def test_replicas_with_the_same_records_do_not_all_start_a_new_file_together(tmp
 def test_blocks_are_compressed_from_format_3_on(tmp_path, size, format):
     write(tmp_path, [[record := (b"x" * 8 + bytes(56)) * (size // 64)]] * 2)
     ends = [blocks.read_segment(int(path.stem), path.read_bytes()).end for path in tmp_path.glob("*.log")]
-    assert (sum(ends) < len(record)) == (format == 3)
+    assert (sum(ends) < len(record)) == (format > 2)
     assert replay(tmp_path) == ([record] * 2, True)

@@ -381,6 +381,8 @@ class Peers:
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
         last = self.heartbeats.get(sender) if sender in self._abstains else None
         self.heartbeats[sender], self._beat_at[sender] = heartbeat, self._now()
+        if self._is_too_old(sender) and (not last or last.format != heartbeat.format):
+            logger.warning("%s runs a release that is too old for this one: stop it, and upgrade it", sender)
         self.clock.hear(heartbeat.clock_ms)
         self.on_heartbeat(sender, heartbeat)
         if sender not in self._heard:  # answer at once, so that it learns that the link works

@@ -62,6 +62,14 @@ from clippool.reducer.thinning import Thinning
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 SLOWNESS_FORMAT = 8  # an earlier release would not pass over a slow reducer, and all must agree
 UPKEEP_S = 10 * SLOW_TICK_S
+STOP_TO_UPGRADE = (
+    "this release cannot run beside one before 0.16. Stop every node, install this release on each, "
+    "and start them again"
+)
+END_THE_HOLD = (
+    "an operator: an earlier upgrade is still held, and no node can go back once this release serves. "
+    "To go on, run `clippool cluster upgrade finish DIR`"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -217,11 +225,16 @@ class Reducer:
         tasks.every(UPKEEP_S, self._upkeep)
 
     async def _outlast_old_releases(self) -> None:
-        """Wait while a release that is too old still serves, since a claim would stop it for good."""
+        """Wait while a release that is too old still serves, or an operator keeps the way back to it open.
+
+        A claim raises the cluster's format, which stops such a release for good.
+        """
         heard_by = self._now() + HEARD_WITHIN_S
         while self.maps.current.known_format < OLDEST_PEER_FORMAT:
             if nodes := sorted(set(map(node_of, self.peers.running_too_old()))):
-                self.status.preparing = f"{', '.join(nodes)} to stop: an upgrade rolls only from release 0.9"
+                self.status.preparing = f"{', '.join(nodes)} to stop: {STOP_TO_UPGRADE}"
+            elif self.maps.current.is_held:
+                self.status.preparing = END_THE_HOLD
             elif self._now() > heard_by or self.peers.heartbeats.keys() >= set(self.peers.everyone):
                 break
             await asyncio.sleep(TICK_S)

@@ -133,9 +133,10 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     return router
 
 
-async def _prepare(node: Node, settings: ReducerSettings, reducer: Reducer) -> None:
+async def _prepare(node: Node, settings: ReducerSettings, log: FileLog, reducer: Reducer) -> None:
     while node.successor_among(reducer.maps.membership.nodes):  # its supervisor will stop it
         await asyncio.sleep(SLOW_TICK_S)
+    log.use_latest_format()  # the claim's checkpoint then shuts earlier releases out of this folder
     await migrate(Path(settings.data_dir), settings.ledger_tls, reducer)
 
 
@@ -153,10 +154,9 @@ async def _serve(settings: ReducerSettings) -> None:
     ports = Ports(
         SystemClock(), network, log, archive, store, offload, random.Random(), processor, __version__
     )
-    prepare = partial(_prepare, node, settings)
+    prepare = partial(_prepare, node, settings, log)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     archive.is_reducer_busy = lambda: reducer.admission.is_surge
-    reducer.maps.on_map.append(lambda latest: log.use_latest_format() if latest.known_format >= 3 else None)
     reducer.maps.on_membership = store.set_nodes
     reducer.ingest.reporters = poller = Poller()
     router = _router(reducer, settings)

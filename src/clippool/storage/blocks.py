@@ -9,6 +9,7 @@ sectors, and leaves the missing ones as they were: zero, or with an earlier segm
 block with no such sector is damage, like any other bad block.
 
 In format 2, blocks have no stamps and no compression, end with a byte of ones, and are packed onto zeros.
+Formats 3 and 4 have the same layout. A release before 0.16 refuses 4, since it would misread the records.
 """
 
 import mmap
@@ -24,7 +25,7 @@ from clippool.storage import encoding, sparse
 from clippool.storage.folder import LaterFormat
 from clippool.wire.frames import LENGTH
 
-FORMAT = 3
+FORMAT = 4
 MAGIC = b"\xc1\x1bPL"
 SECTOR_BYTES, STAMP_BYTES = 512, 8
 _ROOM_BYTES = SECTOR_BYTES - STAMP_BYTES
@@ -141,7 +142,7 @@ def _header(segment: int, data: bytes, at: int) -> _Header | None:
     fields, check = data[at : at + _FIELDS.size], data[at + _FIELDS.size : at + HEADER_BYTES]
     if check != _check(fields, segment, at):
         return None
-    if (header := _Header(*_FIELDS.unpack(fields))).format not in (2, FORMAT):
+    if (header := _Header(*_FIELDS.unpack(fields))).format not in (2, 3, FORMAT):
         raise LaterFormat(f"segment {segment} of the log", header.format)
     return header
 

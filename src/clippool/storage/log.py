@@ -103,7 +103,7 @@ class FileLog:
         return self._writer.full or ("its disk, which has not finished a write for 5 s" if stuck else None)
 
     def use_latest_format(self) -> None:
-        """Until this is called, a log that release 0.4 can read stays readable by it."""
+        """Until this is called, the log stays readable by the release that last wrote it."""
         self._format = FORMAT
 
     @staticmethod

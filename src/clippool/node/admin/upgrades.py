@@ -15,7 +15,10 @@ async def hold(ledger: Store) -> None:
                 "To hold the next one, run this command from the next release"
             )
         if latest.known_format < OLDEST_PEER_FORMAT:
-            raise Conflict("only an upgrade from 0.9 or later can be held: upgrade the cluster to 0.9 first")
+            raise Conflict(
+                "an upgrade from before 0.16 cannot be held. Take a backup with the old release, "
+                "stop every node, install this release on each, and start them again"
+            )
         return latest.hold()  # even if it is held, or a `finish` that was held up could still take effect
 
     await change_map(ledger, held)
@@ -23,7 +26,8 @@ async def hold(ledger: Store) -> None:
 
 async def finish(ledger: Store) -> None:
     def finished(latest: PartitionMap) -> PartitionMap | None:
-        if names := sorted(set(map(node_of, latest.outdated))):
+        names = sorted(set(map(node_of, latest.outdated)))
+        if names and latest.known_format >= OLDEST_PEER_FORMAT:  # or no node can be upgraded until it ends
             raise Conflict(f"upgrade or remove these nodes first: {', '.join(names)}")
         return latest.end_hold() if latest.is_held else None
 

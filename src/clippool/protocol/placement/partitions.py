@@ -16,7 +16,7 @@ from clippool.model.spec import FORMAT, Spec
 
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
-OLDEST_PEER_FORMAT = 7  # of release 0.9. Nodes of an earlier release must stop before this one runs
+OLDEST_PEER_FORMAT = 14  # of release 0.16. Nodes of an earlier release must stop before this one runs
 # An operator's hold on an upgrade is a run of the old format under this name, which no reducer can have.
 # A field of its own would be dropped whenever a node of the old release changed the map.
 HOLD = "hold"
@@ -196,7 +196,7 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def outdated(self) -> list[str]:
         """The reducers that keep an upgrade open, since they last ran an earlier release."""
-        old = (name for name, run in self.runs.items() if self.known_format <= run.format < FORMAT)
+        old = (name for name, run in self.runs.items() if max(self.known_format, run.format) < FORMAT)
         return [name for name in old if name != HOLD and name not in self.given_up]
 
     @property
