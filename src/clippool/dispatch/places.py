@@ -18,10 +18,17 @@ def _layout(partition_map: PartitionMap) -> object:
 class Places:
     """`reducers` are those that may schedule, or none while this process is cut off."""
 
-    def __init__(self, reducers: Sequence[str], partition_map: PartitionMap | None, moved_at: float) -> None:
+    def __init__(
+        self,
+        reducers: Sequence[str],
+        partition_map: PartitionMap | None,
+        moved_at: float,
+        in_cells: bool = False,
+    ) -> None:
         self.reducers, self.map = reducers, partition_map
+        self.in_cells = in_cells  # then a task's owner leads it, and has all of its jobs
         self.moved_at = moved_at  # when `reducers` or the jobs' replicas last changed
-        self.is_split = bool(partition_map and partition_map.known_format >= SPLIT_FORMAT)
+        self.is_split = not in_cells and bool(partition_map and partition_map.known_format >= SPLIT_FORMAT)
         self._reducers = frozenset(reducers)
         self._owners: dict[str, str | None] = {}
 
@@ -29,7 +36,7 @@ class Places:
         """The places under a new list of reducers and a new map. It is this object if none has changed."""
         is_same_map = self.map is partition_map or (self.map and _layout(self.map) == _layout(partition_map))
         if reducers != self.reducers or not is_same_map:
-            return Places(reducers, partition_map, now)
+            return Places(reducers, partition_map, now, self.in_cells)
         self.map = partition_map
         return self
 

@@ -17,6 +17,7 @@ from clippool.model.report import Refusal
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec
 from clippool.model.views import RunningRollout
+from clippool.protocol.reports.values import Entry
 from clippool.record.doubts import Doubts
 from clippool.scheduler.jobs.saved import Saved
 
@@ -32,6 +33,7 @@ class OpenJob(msgspec.Struct, frozen=True):
     taken_over: int = 0  # reports, from an earlier job
     doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
     deadline_s: float = 0  # if it was lengthened
+    entry: Entry | None = None  # which a cell loads it by
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -42,6 +44,7 @@ class FleetView(msgspec.Struct, frozen=True):
     awaited_limit: str | None = None  # the name of a limit that it waits for, or "" for its own `max_running`
     running: list[RunningRollout] = []  # of the shard that was asked about
     awaits_check: bool = False  # all of it has run, and one of its workers is likely to be convicted
+    waiting_for: str | None = None  # why its cell gives it no grants
 
 
 class Listener(Protocol):

@@ -40,6 +40,7 @@ MAX_ANNOUNCED_JOBS = 200  # in one call, which also ends once its specs fill a s
 LISTINGS_AT_ONCE = 32
 MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 PATIENCE_LAGS = 10  # a silent reducer keeps its jobs for longer, by so many times its event loop's lag
+LEADS_SILENT_S, MAX_LEADS_SILENT_S = 1.0, 5.0  # a silent reducer keeps its cells so long
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
@@ -61,7 +62,9 @@ class _Audience:
 
 
 class ScheduledJobs:
-    def __init__(self, reducer: Reducer, knows_token: Callable[[str], bool] = lambda _: True) -> None:
+    def __init__(
+        self, reducer: Reducer, knows_token: Callable[[str], bool] = lambda _: True, *, in_cells: bool = False
+    ) -> None:
         self.knows_token = knows_token
         self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
         self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
@@ -69,7 +72,7 @@ class ScheduledJobs:
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
         self._heard: list[str] = []
-        self.places = Places([], None, self.now())
+        self.places = Places([], None, self.now(), in_cells)
         self.note_forgotten()
 
     async def fleet(self, job_id: str, spec: Spec, shard: int | None) -> FleetView:
@@ -123,6 +126,11 @@ class ScheduledJobs:
         peers = self._peers
         if not (name in peers.heartbeats and peers.heartbeats[name].run_id):
             return False
+        if self.places.in_cells:  # one whose connection has closed is replaced at once
+            patience_s = min(LEADS_SILENT_S + PATIENCE_LAGS * peers.lag_s(name), MAX_LEADS_SILENT_S)
+            return peers.is_live(name) or (
+                name in self.places.reducers and peers.may_be_stalled(name, patience_s)
+            )
         patience_s = min(KEEPS_JOBS_S + PATIENCE_LAGS * peers.lag_s(name), LEASE_S)
         return not peers.is_lost(name) or (
             name in self.places.reducers and peers.may_be_stalled(name, patience_s)
@@ -340,5 +348,12 @@ class ScheduledJobs:
 
 def _open_job(entry: Entry, generation: int) -> OpenJob:
     return OpenJob(
-        entry.id, entry.spec, entry.accepted_ms, entry.owner, generation, entry.taken_over, entry.doubted
+        entry.id,
+        entry.spec,
+        entry.accepted_ms,
+        entry.owner,
+        generation,
+        entry.taken_over,
+        entry.doubted,
+        entry=entry,
     )

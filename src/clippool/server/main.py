@@ -20,6 +20,7 @@ import msgspec
 import uvloop
 
 from clippool import __version__
+from clippool.dispatch.cells import Cells
 from clippool.dispatch.record import Record
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.dispatch.scheduling import Scheduling
@@ -28,6 +29,7 @@ from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE, Node, ReducerSettings
+from clippool.model.switches import uses_cells
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.maps import OtherLife
@@ -53,6 +55,7 @@ from clippool.server.affinity import SPARE_CORES, Affinity, home_core
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
 from clippool.server.draining import drain
+from clippool.server.fleet import FleetPort
 from clippool.server.following import Follower
 from clippool.server.garbage import collect_in_small_passes
 from clippool.server.http import Http
@@ -110,10 +113,10 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
     logger.warning(context["message"], exc_info=error)
 
 
-def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
+def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, FleetPort | None]:
     router = Router(auth := Auth(settings.tokens, secret=settings.secret))
-    scheduled = ScheduledJobs(reducer, auth.knows)
-    access, scheduling = Access(reducer), Scheduling(scheduled, settings.secret)
+    scheduled, access = ScheduledJobs(reducer, auth.knows, in_cells=uses_cells()), Access(reducer)
+    scheduling = Cells(reducer, scheduled) if uses_cells() else Scheduling(scheduled, settings.secret)
     router.add(
         [*reports.routes(reducer, settings.secret), *rollouts.routes(reducer), *packed.routes(reducer)]
     )
@@ -130,7 +133,7 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
             *dashboard.routes(),
         ]
     )
-    return router
+    return router, FleetPort(scheduling.gate, router) if isinstance(scheduling, Cells) else None
 
 
 async def _prepare(node: Node, settings: ReducerSettings, log: FileLog, reducer: Reducer) -> None:
@@ -159,12 +162,12 @@ async def _serve(settings: ReducerSettings) -> None:
     archive.is_reducer_busy = lambda: reducer.admission.is_surge
     reducer.maps.on_membership = store.set_nodes
     reducer.ingest.reporters = poller = Poller()
-    router = _router(reducer, settings)
+    router, fleet = _services(reducer, settings)
     http = Http(router, reducer.peers.clock.ms, reducer.meter.has_stood_still)
 
     await network.serve(node.listen_host, node.reducer_port(settings.index))
     tls = tls_context(settings.tls, ssl.PROTOCOL_TLS_SERVER, mutual=False) if settings.tls else None
-    port = ClientPort(reducer, router, http.protocol, poller, tls)
+    port = ClientPort(reducer, router, http.protocol, poller, tls, fleet)
     clients = await Listener(port, port.openings_per_turn).listen(node.listen_host, node.port, LISTEN_BACKLOG)
     stop = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop.set)

@@ -1,4 +1,4 @@
-"""The node's client port: the SDK's stream if a connection opens with its upgrade, else plain HTTP."""
+"""The node's client port: plain HTTP, unless a connection opens with the SDK's or a worker's upgrade."""
 
 import asyncio
 import logging
@@ -14,11 +14,13 @@ from clippool.model.errors import ClippoolError, Forbidden, Unavailable
 from clippool.reducer.process import Reducer
 from clippool.server.auth import REPORTERS, credential_in
 from clippool.server.descriptors import CLIENT_SHARE, HEALTH_SHARE, Room, is_past, limit
+from clippool.server.fleet import FleetConnection, FleetPort
 from clippool.server.handshakes import Handshakes
 from clippool.server.polling import Poller, receiver_of
 from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
 from clippool.server.routing import Response, Router, problem
 from clippool.server.stream import Stream
+from clippool.wire import gate
 from clippool.wire.sockets import address_of
 from clippool.wire.stream import FORMAT_HEADER, REQUEST_LINE, SWITCHED
 
@@ -29,6 +31,7 @@ OPENING_S, TLS_OPENING_S = 0.0003, 0.002  # roughly the processor time for a new
 OPENING_SHARE, MAX_PER_TURN = 0.1, 16
 MAX_OPENING_BYTES = 16 * 1024
 _UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped this header
+_FLEET_UPGRADE = re.compile(rb"\r\nupgrade: *%b\b" % re.escape(gate.PROTOCOL.encode()), re.IGNORECASE)
 _AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
 _HEALTH_CHECK = re.compile(rb"(GET|HEAD) (/healthz|/livez|/metrics)[ ?]")
 
@@ -44,6 +47,7 @@ class ClientPort:
     http: Callable[[], asyncio.Protocol]
     poller: Poller
     tls: ssl.SSLContext | None
+    fleet: FleetPort | None = None  # if this cluster schedules in cells
     room: Room = field(default_factory=Room)
     _logged_at: float = -math.inf
 
@@ -150,6 +154,9 @@ class _Opening(asyncio.Protocol):
             posts = Posts(port.reducer, port.router, port.http, port.poller, self._socket)
             self._hand_over(transport, posts, self._data)
             return
+        if port.fleet and ended and head.startswith(gate.REQUEST_LINE) and _FLEET_UPGRADE.search(head):
+            self._open_for_worker(transport, port.fleet, _credential_in(head), rest)
+            return
         if not ended or not head.startswith(REQUEST_LINE) or not _UPGRADE.search(head):
             self._hand_over(transport, port.http(), self._data)
             return
@@ -167,6 +174,20 @@ class _Opening(asyncio.Protocol):
             transport.write(SWITCHED)
             stream = Stream(port.reducer, port.router, credential, port.poller, self._socket, port.room)
             self._hand_over(transport, stream, rest)
+
+    def _open_for_worker(
+        self, transport: asyncio.Transport, fleet: FleetPort, credential: bytes, rest: bytes
+    ) -> None:
+        try:
+            caller = fleet.admit(credential)
+            fleet.check_fit()
+        except ClippoolError as error:
+            fleet.router.note_refused(error, "fleet", credential, address_of(transport))
+            transport.write(_as_last(problem(error)))
+            transport.close()
+        else:
+            transport.write(gate.SWITCHED)
+            self._hand_over(transport, FleetConnection(fleet, credential, caller, self._socket), rest)
 
     async def _serve_extra(self, transport: asyncio.Transport, head: bytes) -> None:
         """Answer one health check, or refuse any other request, and close."""

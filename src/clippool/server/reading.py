@@ -214,6 +214,8 @@ def _peek(
 
 
 def _waiting_for_scheduler(spec: Spec, fleet: FleetView) -> str | None:
+    if fleet.waiting_for:
+        return f"It waits for {fleet.waiting_for}."
     if fleet.awaits_check:
         return "It waits for a cross-check of a worker whose scores look wrong: see `clippool workers`."
     if (name := fleet.awaited_limit) is None:

@@ -1,13 +1,15 @@
 """The routes for workers and about them."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 
 import msgspec
 
+from clippool.dispatch.cells import Cells
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.scheduling import Scheduling
 from clippool.model.codec import from_json, to_json
+from clippool.model.errors import Forbidden
 from clippool.model.fleet import WorkerList
 from clippool.model.presence import Presence
 from clippool.record.listing import with_doubts
@@ -28,8 +30,12 @@ class _FromWorker(msgspec.Struct):
     name: Name | None = None  # in a call for mates
 
 
-def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Route]:
-    for_worker = partial(_for_worker, Credentials(reducer))
+def routes(scheduling: Scheduling | Cells, reducer: Reducer, access: Access) -> list[Route]:
+    handlers: Iterable[Callable[[Request], Awaitable[Response]]] = [_refuse] * 3
+    if isinstance(scheduling, Scheduling):
+        calls = scheduling.take, scheduling.tell, scheduling.parity_peers
+        handlers = map(partial(_for_worker, Credentials(reducer)), calls)
+    take, tell, mates = handlers
 
     async def workers(request: Request) -> Response:
         fleet = msgspec.json.decode(await scheduling.workers(), type=WorkerList)
@@ -37,14 +43,21 @@ def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Rou
         return Response(to_json(await access.workers(request.caller, fleet)))
 
     return [
-        Route("POST", "/v1/work/take", "report", for_worker(scheduling.take)),
-        Route("POST", "/v1/work/tell", "report", for_worker(scheduling.tell)),
-        Route("POST", "/v1/work/mates", "report", for_worker(scheduling.parity_peers)),
+        Route("POST", "/v1/work/take", "report", take),
+        Route("POST", "/v1/work/tell", "report", tell),
+        Route("POST", "/v1/work/mates", "report", mates),
         Route("GET", "/v1/workers", "read", workers, bulky=True),
         Route("POST", "/v1/workers/ban", "admin", _handler(scheduling.ban)),
         Route("POST", "/v1/workers/clear", "admin", _handler(scheduling.clear)),
         *limits.routes(reducer),
     ]
+
+
+def _refuse(_request: Request) -> Awaitable[Response]:
+    raise Forbidden(
+        "this cluster schedules in cells, and this worker does not: upgrade clippool on its machine, "
+        "and set CLIPPOOL_CELLS=1 there"
+    )
 
 
 def _for_worker(

@@ -1,0 +1,155 @@
+"""This reducer's part in scheduling by cells: its gate, and a leader for each task that hashes to it."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from clippool.dispatch import relayed
+from clippool.dispatch.credentials import Credentials
+from clippool.dispatch.gate import Gate
+from clippool.dispatch.leader import Leader
+from clippool.dispatch.operators import Operators
+from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
+from clippool.dispatch.relayed import GATE_SHIFT, Answers
+from clippool.model.errors import Unavailable
+from clippool.model.spec import Spec
+from clippool.reducer.process import Reducer
+from clippool.scheduler.backlog import Backlog
+from clippool.wire.work import encode
+
+UPKEEP_S = 1.0
+RETIRE_AFTER_S = 60.0  # with no jobs and no frames
+RESTART_AFTER_S = 1.0  # a cell that has failed
+STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 1.0, 0.25
+
+logger = logging.getLogger(__name__)
+
+
+class _Question(msgspec.Struct, array_like=True):
+    """About one job, or with no task about all workers. The answer is JSON."""
+
+    task: str = ""
+    job: str = ""
+
+
+class Cells(Operators):
+    """Make it inside a running event loop. The port must send each job to its task's owner."""
+
+    def __init__(self, reducer: Reducer, port: SchedulingPort) -> None:
+        super().__init__(port, reducer.ports.random)
+        self.gate = Gate(port, Credentials(reducer), self._random.getrandbits(64 - GATE_SHIFT))
+        self.leaders: dict[str, Leader] = {}  # by task
+        self._reducer = reducer
+        self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
+        self._failed: set[str] = set()
+        port.verdicts.on_change = self._on_verdicts
+        port.listen(self)
+
+    def _is_here(self, task: str) -> bool:
+        return self._port.places.owner_of(task) == self._port.name
+
+    def _leader_of(self, task: str) -> Leader | None:
+        """Others may see a task move here first. Until this reducer does, its cell loads nothing."""
+        if task not in self.leaders and task not in self._failed:
+            leader = self.leaders[task] = Leader(task, self._reducer, self._port, partial(self._fail, task))
+            if self._is_here(task):
+                leader.jobs.begin()
+            else:
+                self._early[task] = self._port.now()
+            self._reducer.tasks.once("cells", self._keep_up)
+        return self.leaders.get(task)
+
+    def _drop(self, task: str) -> None:
+        self._early.pop(task, None)
+        if leader := self.leaders.pop(task, None):
+            if leader.jobs:
+                self._port.note_forgotten()
+            leader.close()
+
+    def _fail(self, task: str) -> None:
+        def restart() -> None:
+            self._failed.discard(task)
+            self._port.note_forgotten()
+
+        self._drop(task)
+        self._failed.add(task)
+        asyncio.get_running_loop().call_later(RESTART_AFTER_S, restart)
+
+    async def _keep_up(self) -> None:
+        while True:
+            await asyncio.sleep(UPKEEP_S)
+            now = self._port.now()
+            for task, leader in list(self.leaders.items()):
+                is_idle = not leader.jobs and now - leader.heard_at > RETIRE_AFTER_S
+                if is_idle or now - self._early.get(task, now) > UPKEEP_S:
+                    self._drop(task)
+
+    def _on_verdicts(self) -> None:
+        for leader in list(self.leaders.values()):
+            leader.set_verdicts(self._verdicts.all)
+
+    # The port's `Listener`
+
+    def on_job(self, job: OpenJob) -> None:
+        if job.entry and job.spec.task and (leader := self._leader_of(job.spec.task)):
+            leader.jobs.on_open(job.entry, job.generation)
+
+    def on_closed(self, job: str) -> None:
+        for leader in list(self.leaders.values()):
+            leader.jobs.on_closed(job)
+
+    def on_moved(self) -> None:
+        for task, leader in list(self.leaders.items()):
+            if self._is_here(task):
+                self._early.pop(task, None)
+                leader.jobs.begin()
+            elif task not in self._early:
+                logger.info("the scheduler of task %s has left this reducer", task)
+                self._drop(task)
+        self.gate.on_moved()
+
+    def on_letters(self, sender: str, frame: bytes) -> None:
+        try:
+            message = relayed.decode(frame)
+        except msgspec.DecodeError as error:
+            logger.warning("ignored the frames of %s, which may lack CLIPPOOL_CELLS=1: %s", sender, error)
+            return
+        if isinstance(message, Answers):
+            self.gate.on_answers(message)
+        elif leader := self._leader_of(message.task):
+            leader.hear(sender, message)
+
+    async def on_ask(self, body: bytes) -> bytes:
+        try:
+            question, now = msgspec.msgpack.decode(body, type=_Question), self._port.now()
+        except msgspec.DecodeError:
+            raise Unavailable("the caller may lack CLIPPOOL_CELLS=1") from None
+        if not question.task:
+            here = [leader for task, leader in self.leaders.items() if task not in self._early]
+            return encode([status for leader in here for status in leader.cell.statuses(now)])
+        leader = self.leaders.get(question.task)
+        if not leader or (token := leader.jobs.token_of(question.job)) is None:
+            return encode(FleetView())
+        cell = leader.cell
+        return encode(FleetView(workers=cell.live_workers(token, now), waiting_for=cell.waiting_for(token)))
+
+    async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
+        reducer = self._port.places.owner_of(task := spec.task or "")
+        answer = reducer and await self._ask(reducer, _Question(task, job), FLEET_TIMEOUT_S)
+        return msgspec.json.decode(answer, type=FleetView) if answer else FleetView()
+
+    async def backlog(self, task: str, job: str) -> Backlog | None:
+        """Cells do not tell of their queues yet, so a forecast goes by the job's own pace."""
+        return None
+
+    async def _statuses(self) -> list[bytes | None]:
+        asked = (self._ask(one, _Question(), STATUSES_TIMEOUT_S) for one in self._port.live_reducers())
+        return await asyncio.gather(*asked)
+
+    async def _ask(self, reducer: str, question: _Question, timeout_s: float) -> bytes | None:
+        with suppress(Unavailable):
+            return await self._port.ask(reducer, msgspec.msgpack.encode(question), timeout_s)
+        return None

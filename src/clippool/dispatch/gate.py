@@ -1,0 +1,170 @@
+"""Passes workers' frames to their tasks' leaders, and the answers back. `server.fleet` has the sockets.
+
+A frame that comes to an idle gate goes on at once. After that the gate reads its sockets once a turn, until
+a turn finds nothing. Each task's frames go in one message, and only a `Hello` is read on the way.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import msgspec
+from msgspec.structs import replace
+
+from clippool.cell.interface import TURN_S
+from clippool.dispatch import relayed
+from clippool.dispatch.credentials import Credentials
+from clippool.dispatch.port import SchedulingPort
+from clippool.dispatch.relayed import GATE_SHIFT, Answers, Frames
+from clippool.model.errors import ClippoolError, Malformed
+from clippool.reducer.ingest import Reporters
+from clippool.wire.fleet import FRAME, Hello
+
+MAX_GATHERED_BYTES = 4 * 2**20  # more than this does not wait for the turn's end
+MAX_HELD_FRAMES = 4  # of a worker whose token is being checked. Later ones are dropped
+
+_HELLO_BYTES = [name for name, _ in FRAME.fields].index("hello_bytes")
+_decode_hello = msgspec.msgpack.Decoder(Hello).decode
+
+
+class Stamp(NamedTuple):
+    """What a worker's token says of it, as in `WorkerInfo`."""
+
+    team: str | None = None
+    token: str = ""
+    token_id: str = ""
+
+
+class Worker(Protocol):
+    """The other end of a link."""
+
+    def answer(self, answer: bytes) -> None: ...
+
+    def reset(self) -> None:
+        """Its task's leader has moved."""
+
+    def refuse(self, error: ClippoolError) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class Link:
+    number: int
+    task: str
+    stamp: Stamp
+    worker: Worker
+    held: list[tuple[bytes, Hello | None]] | None = None  # while its token is being checked
+    name: str | None = None  # that the token was last admitted for
+
+
+class Gate:
+    def __init__(self, port: SchedulingPort, credentials: Credentials, number: int) -> None:
+        """`number` has 32 bits, and is drawn at random in each process."""
+        self.sockets = Reporters()
+        self._port, self._credentials, self._loop = port, credentials, asyncio.get_running_loop()
+        self._places = port.places
+        self._numbers = itertools.count(number << GATE_SHIFT)
+        self._links: dict[int, Link] = {}
+        self._gathered: dict[str, Frames] = {}  # by task
+        self._gathered_bytes = 0
+        self._is_turning = False
+
+    @property
+    def is_cut_off(self) -> bool:
+        return not self._port.places.reducers
+
+    def open(self, task: str, stamp: Stamp, worker: Worker) -> Link:
+        link = Link(next(self._numbers), task, stamp, worker)
+        self._links[link.number] = link
+        return link
+
+    def close(self, link: Link) -> None:
+        self._links.pop(link.number, None)
+
+    def take(self, link: Link, frame: bytes) -> None:
+        """Raises `Malformed`."""
+        if len(frame) < FRAME.size:
+            raise Malformed(f"a frame has at least {FRAME.size} bytes")
+        hello_bytes = FRAME.struct.unpack_from(frame)[_HELLO_BYTES]
+        self._screen(link, frame, _hello_in(link, frame, hello_bytes) if hello_bytes else None)
+
+    def _screen(self, link: Link, frame: bytes, hello: Hello | None) -> None:
+        if link.held is not None:
+            if len(link.held) < MAX_HELD_FRAMES:
+                link.held.append((frame, hello))
+        elif hello and hello.worker.name != link.name and not self._credentials.is_shared(link.stamp.token):
+            link.held = [(frame, hello)]
+            self._port.spawn(self._admit(link, hello.worker.name))
+        else:
+            self._gather(link, frame, hello)
+
+    async def _admit(self, link: Link, name: str) -> None:
+        try:
+            await self._credentials.admit(link.stamp.token, link.stamp.team, name)
+        except ClippoolError as error:
+            link.worker.refuse(error)
+            return
+        held, link.held, link.name = link.held or [], None, name
+        for frame, hello in held:
+            self._screen(link, frame, hello)
+
+    def _gather(self, link: Link, frame: bytes, hello: Hello | None) -> None:
+        if not (gathered := self._gathered.get(link.task)):
+            gathered = self._gathered[link.task] = Frames(link.task, [], [], {})
+        if hello:
+            gathered.hellos[len(gathered.links)] = hello
+        gathered.links.append(link.number)
+        gathered.frames.append(frame)
+        self._gathered_bytes += len(frame)
+        if not self._is_turning:
+            self._is_turning = True
+            self._loop.call_soon(self._end_turn)
+        if self._gathered_bytes > MAX_GATHERED_BYTES:
+            self._send()
+
+    def _turn(self) -> None:
+        self.sockets.read()
+        if self._gathered:
+            self._end_turn()
+        else:
+            self._is_turning = False
+            self.sockets.resume()
+
+    def _end_turn(self) -> None:
+        self.sockets.pause()
+        self._loop.call_later(TURN_S, self._turn)
+        self._send()
+
+    def _send(self) -> None:
+        gathered, self._gathered, self._gathered_bytes = self._gathered, {}, 0
+        for task, frames in gathered.items():
+            if leader := self._places.owner_of(task):
+                self._port.send(leader, relayed.encode(frames))
+
+    def on_answers(self, answers: Answers) -> None:
+        for number, answer in answers.answers:
+            if link := self._links.get(number):
+                link.worker.answer(answer)
+
+    def on_moved(self) -> None:
+        before, self._places = self._places, self._port.places
+        by_task = defaultdict[str, list[Link]](list)
+        for link in self._links.values():
+            by_task[link.task].append(link)
+        for task, links in by_task.items():
+            if self._places.owner_of(task) not in (None, before.owner_of(task)):
+                for link in links:
+                    link.worker.reset()
+
+
+def _hello_in(link: Link, frame: bytes, size: int) -> Hello:
+    if size > len(frame) - FRAME.size:
+        raise Malformed("a frame is shorter than its hello_bytes")
+    try:
+        hello = _decode_hello(memoryview(frame)[-size:])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Malformed(f"a worker's hello is not valid: {error}") from None
+    if hello.worker.task != link.task:
+        raise Malformed(f"a hello for task {hello.worker.task} came on the channel of {link.task}")
+    return replace(hello, worker=replace(hello.worker, **link.stamp._asdict()))

@@ -1,0 +1,127 @@
+"""Drives one task's cell: it gives it frames and turns, saves its changes, and sends its answers.
+
+A turn follows any news at once, unless the last began less than `TURN_S` ago. With no news, a cell that has
+jobs gets a turn now and then, to see time pass, and one that has none gets no turns.
+"""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from clippool.cell.cell import Cell
+from clippool.cell.interface import TURN_S, Messages
+from clippool.dispatch import relayed
+from clippool.dispatch.draw_store import DrawStore
+from clippool.dispatch.led_jobs import LedJobs
+from clippool.dispatch.port import SchedulingPort
+from clippool.dispatch.relayed import GATE_SHIFT, Answers, Frames
+from clippool.model.changes import Tokens
+from clippool.model.fleet import Verdict
+from clippool.reducer import contained
+from clippool.reducer.process import Reducer
+from clippool.wire.fleet import Hello
+
+QUIET_TURN_S = 5 * TURN_S
+MAX_INBOX_BYTES = 256 * 2**20  # of one turn. Further frames are dropped
+
+
+class Leader:
+    def __init__(
+        self, task: str, reducer: Reducer, port: SchedulingPort, on_failed: Callable[[], None]
+    ) -> None:
+        """After a bug in the cell it calls `on_failed`, which must `close` it."""
+        self._task, self._port, self._on_failed = task, port, on_failed
+        self._loop = asyncio.get_running_loop()
+        self.cell: Any = Cell(reducer.ports.random.getrandbits(62) + 1, port.now())
+        self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
+        self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change)
+        self.heard_at = port.now()
+        self._inbox, self._inbox_bytes = Frames(task, [], [], {}), 0
+        self._gates: dict[int, str] = {}  # each one's reducer, by its number
+        self._timer: asyncio.TimerHandle | None = None
+        self._turned_at, self._due_at = -math.inf, math.inf
+        self._is_answering = self._is_closed = False
+        self.set_verdicts(port.verdicts.all)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.jobs.close()
+        self._store.close()
+        if self._timer:
+            self._timer.cancel()
+
+    def hear(self, gate: str, frames: Frames) -> None:
+        self.heard_at, inbox = self._port.now(), self._inbox
+        if self._inbox_bytes > MAX_INBOX_BYTES:
+            return
+        self._gates[frames.links[0] >> GATE_SHIFT] = gate
+        for at, hello in frames.hellos.items():
+            inbox.hellos[len(inbox.links) + at] = hello
+        inbox.links += frames.links
+        inbox.frames += frames.frames
+        self._inbox_bytes += sum(map(len, frames.frames))
+        self._turn_within(TURN_S)
+
+    def set_verdicts(self, verdicts: Sequence[Verdict]) -> None:
+        self._change(partial(self.cell.set_verdicts, verdicts))
+
+    def _contain(self, work: Callable[[float], None]) -> None:
+        if not self._is_closed:
+            try:
+                work(self._port.now())
+            except Exception as error:
+                contained.note(f"the scheduler of task {self._task}", error)
+                self._on_failed()
+
+    def _change(self, work: Callable[[float], None]) -> None:
+        self._contain(work)
+        self._turn_within(TURN_S)
+
+    def _turn_within(self, gap_s: float) -> None:
+        """Of the last turn's start."""
+        if (due_at := self._turned_at + gap_s) < self._due_at and not self._is_closed:
+            if self._timer:
+                self._timer.cancel()
+            self._due_at, wait_s = due_at, max(due_at - self._port.now(), 0)
+            self._timer = self._loop.call_later(wait_s, self._queue_turn)
+
+    def _queue_turn(self) -> None:
+        self._due_at = -math.inf
+        self._port.soon(partial(self._contain, self._turn))
+
+    def _turn(self, now: float) -> None:
+        self._turned_at, self._due_at = now, math.inf
+        if self._inbox.links:
+            self.cell.hear(*self._take_inbox(), now)
+        if changes := self.cell.turn(now):
+            self._store.write(changes)
+        self._answer(now)
+        self.jobs.look_up_unknown()
+        if self.jobs:
+            self._turn_within(QUIET_TURN_S)
+
+    def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:
+        inbox, self._inbox, self._inbox_bytes = self._inbox, Frames(self._task, [], [], {}), 0
+        sizes = np.fromiter(map(len, inbox.frames), np.intp, len(inbox.frames))
+        return Messages(np.array(inbox.links, np.uint64), sizes, b"".join(inbox.frames)), inbox.hellos
+
+    def _on_saved(self, jobs: Tokens, number: int) -> None:
+        self._contain(partial(self.cell.on_saved, jobs, number))
+        if not self._is_answering:
+            self._is_answering = True
+            self._loop.call_soon(self._contain, self._answer)
+
+    def _answer(self, now: float) -> None:
+        self._is_answering = False
+        links, sizes, data = self.cell.answers(now)
+        by_gate, start = defaultdict[int, list[tuple[int, bytes]]](list), 0
+        for link, size in zip(links.tolist(), sizes.tolist(), strict=True):
+            by_gate[link >> GATE_SHIFT].append((link, data[start : start + size]))
+            start += size
+        for gate, answers in by_gate.items():
+            self._port.send(self._gates[gate], relayed.encode(Answers(answers)))

@@ -1,0 +1,156 @@
+"""Keeps a cell's jobs in step with the store: it loads each open job, and again after a redo or a rival."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+
+from clippool.cell.interface import Scheduler
+from clippool.dispatch.draw_store import DrawStore
+from clippool.model.draws import job_token
+from clippool.model.errors import ClippoolError, Conflict, NotFound, Unavailable
+from clippool.model.spec import key_of
+from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.reports.values import Entry
+from clippool.protocol.timing import SLOW_TICK_S, backoff_s
+from clippool.reducer.process import Reducer
+
+# After another leader has fenced a job. The wait doubles each time, so that one of the two gets work done.
+FENCED_S, MAX_FENCED_S = 0.1, 3.0
+MAX_LOOK_UPS = 64  # at once
+
+
+@dataclass(eq=False)
+class _Job:
+    entry: Entry
+    announced: int  # the latest generation that a replica has told of
+    generation: int | None = None  # that the cell has. None while it is being loaded
+    fenced: int = 0  # times
+
+
+class LedJobs:
+    def __init__(
+        self,
+        task: str,
+        reducer: Reducer,
+        cell: Scheduler,
+        store: DrawStore,
+        change: Callable[[Callable[[float], None]], None],
+    ) -> None:
+        """`change` makes a call to the cell, with the time."""
+        self._task, self._reducer, self._cell, self._store, self._change = task, reducer, cell, store, change
+        self._jobs: dict[int, _Job] = {}  # by token
+        self._tokens: dict[str, int] = {}  # by id
+        self._sought: set[int] = set()
+        self._may_load = self._is_closed = False
+
+    def __len__(self) -> int:
+        return len(self._jobs)
+
+    def token_of(self, job_id: str) -> int | None:
+        """If the cell has that job now."""
+        token = self._tokens.get(job_id)
+        return token if token is not None and self._jobs[token].generation is not None else None
+
+    def begin(self) -> None:
+        """This reducer leads the task. Gates and replicas may have found that out a little sooner."""
+        if not self._may_load:
+            self._may_load = True
+            for token, job in self._jobs.items():
+                self._reducer.tasks.spawn(self._load(token, job))
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._jobs.clear()
+        self._tokens.clear()
+
+    def on_open(self, entry: Entry, generation: int) -> None:
+        token = job_token(key_of(entry.id), entry.nonce)
+        if job := self._jobs.get(token):
+            job.announced = max(job.announced, generation)
+            if job.generation is not None and job.generation < generation:
+                self._reload(token, job)
+        elif not self._is_closed:
+            known = self._jobs.get(self._tokens.get(entry.id, 0))
+            if not known or known.entry.accepted_ms <= entry.accepted_ms:
+                self.on_closed(entry.id)
+                job = self._jobs[token] = _Job(entry, generation)
+                self._tokens[entry.id] = token
+                if self._may_load:
+                    self._reducer.tasks.spawn(self._load(token, job))
+
+    def on_closed(self, job_id: str) -> None:
+        if (token := self._tokens.pop(job_id, None)) is not None:
+            del self._jobs[token]
+            self._store.drop(token)
+            self._change(partial(self._cell.remove, token))
+
+    def on_lost(self, token: int, outcome: Outcome) -> None:
+        if not (job := self._jobs.get(token)):
+            return
+        if outcome == Outcome.CLOSED:
+            self.on_closed(job.entry.id)
+        elif job.generation is not None:
+            wait_s = 0.0
+            if outcome == Outcome.FENCED:
+                wait_s = min(FENCED_S * 2 ** min(job.fenced, 10), MAX_FENCED_S)
+                job.fenced += 1
+            self._reload(token, job, wait_s * (1 + self._reducer.ports.random.random()) / 2)
+
+    def _reload(self, token: int, job: _Job, wait_s: float = 0) -> None:
+        job.generation = None
+        self._store.drop(token)
+        self._change(partial(self._cell.suspend, token))
+        self._reducer.tasks.spawn(self._load(token, job, wait_s))
+
+    async def _load(self, token: int, job: _Job, wait_s: float = 0) -> None:
+        failures = 0
+        while True:
+            await asyncio.sleep(wait_s)
+            if self._jobs.get(token) is not job:
+                return
+            announced = job.announced
+            try:
+                loaded = await self._store.load(job.entry)
+                break
+            except (Conflict, NotFound):
+                if self._jobs.get(token) is job:
+                    self.on_closed(job.entry.id)
+            except Unavailable:
+                wait_s = backoff_s(failures := failures + 1, SLOW_TICK_S)
+        if token not in self._jobs:
+            self._store.drop(token)
+        elif self._jobs[token] is job:
+            job.generation = loaded.generation
+            self._change(partial(self._cell.add, loaded))
+            if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
+                self._reload(token, job)
+
+    def look_up_unknown(self) -> None:
+        """Workers hold draws of jobs that no replica has announced, as when they closed under a leader."""
+        if self._may_load and (unknown := self._cell.unknown_jobs()):
+            unsought = sorted(unknown.keys() - self._jobs.keys() - self._sought)
+            for token in islice(unsought, MAX_LOOK_UPS - len(self._sought)):
+                self._sought.add(token)
+                self._reducer.tasks.spawn(self._look_up(token, unknown[token]))
+
+    async def _look_up(self, token: int, job_id: str) -> None:
+        try:
+            found = await self._reducer.jobs.find_even_deleted(job_id)
+        except Unavailable:
+            await asyncio.sleep(SLOW_TICK_S)
+            return
+        except ClippoolError:
+            found = None
+        finally:
+            self._sought.remove(token)
+            self._change(lambda _now: None)  # the next turn looks for more
+        if (
+            isinstance(found, Entry)
+            and found.spec.task == self._task
+            and job_token(key_of(job_id), found.nonce) == token
+        ):
+            self.on_open(found, 0)
+        if token not in self._jobs:
+            self._change(partial(self._cell.remove, token))

@@ -1,0 +1,42 @@
+"""A worker's connection to a *gate*, which is whichever reducer it calls.
+
+The worker asks for `PATH` with `UPGRADE` and its token. The gate answers `SWITCHED`, or an HTTP error with a
+problem document. From then on both sides send *packets*. Each has a 4-byte length, a HEAD and a body.
+
+The worker opens a *channel* for each of its tasks, and numbers them from 0. The gate passes a channel's
+frames to that task's leader, and brings the answers back. `wire.fleet` describes both.
+"""
+
+import struct
+from enum import IntEnum
+
+from clippool.wire.fleet import MAX_FRAME_BYTES
+
+PATH = "/v1/fleet"
+REQUEST_LINE = f"GET {PATH} HTTP/1.1\r\n".encode()
+PROTOCOL = "clippool.fleet.1"
+UPGRADE = [("Connection", "Upgrade"), ("Upgrade", PROTOCOL)]
+SWITCHED = f"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n".encode()
+
+HEAD = struct.Struct("<BB")  # its `Kind` and its channel
+MAX_CHANNELS = 256
+MAX_PACKET_BYTES = HEAD.size + MAX_FRAME_BYTES
+
+_LENGTH_AND_HEAD = struct.Struct("<IBB")
+
+
+class Kind(IntEnum):
+    # From the worker
+    OPEN = 1  # the next channel. The body is its task's name
+    FRAME = 2
+    PING = 3
+
+    # From the gate
+    ANSWER = 4
+    RESET = 5  # the task's leader has moved
+    PONG = 6  # it also comes unasked, while a long packet arrives
+    REFUSED = 7  # the body is a problem document. The gate then hangs up
+
+
+def packet(kind: Kind, channel: int = 0, body: bytes = b"") -> bytes:
+    return _LENGTH_AND_HEAD.pack(HEAD.size + len(body), kind, channel) + body

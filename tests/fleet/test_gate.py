@@ -1,0 +1,309 @@
+"""A worker's link and a gate, over real sockets. The leader only echoes."""
+
+import asyncio
+import functools
+import socket
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+import uvloop
+
+from clippool.client import fleet_link
+from clippool.client.fleet_link import FleetLink
+from clippool.client.transport.address import Access
+from clippool.dispatch import relayed
+from clippool.dispatch.gate import Gate
+from clippool.dispatch.places import Places
+from clippool.model.errors import Forbidden, Malformed, TooLarge, Unauthorized
+from clippool.model.tokens import NamedToken, digest
+from clippool.server import fleet
+from clippool.server.auth import Auth
+from clippool.server.fleet import FleetPort
+from clippool.server.http import Http
+from clippool.server.opening import ClientPort
+from clippool.server.polling import Poller
+from clippool.server.routing import Router
+from clippool.wire.fleet import FRAME, MAX_FRAME_BYTES, Hello
+from clippool.wire.work import WorkerInfo
+
+pytestmark = pytest.mark.integration
+
+
+def frame(body=b"", hello=None):
+    packed = msgspec.msgpack.encode(Hello(hello)) if hello else b""
+    return FRAME.struct.pack(0, 0, 0, 0, 0, 0, len(body), len(packed), 1, False) + body + packed
+
+
+async def until(condition):
+    async with asyncio.timeout(30):
+        while not (value := condition()):
+            await asyncio.sleep(0.005)
+    return value
+
+
+class Node:
+    """It is also its gate's port, and the keeper of its credentials."""
+
+    def __init__(self, number=1, has_gate=True):
+        self.places, self.sent, self.admitted = Places(["a"], None, 0), [], asyncio.Event()
+        self.admitted.set()
+        self.auth = Auth({"good": ["report"], "reader": ["read"]}, now=lambda: 0)
+        self.auth.set_named({"lab": NamedToken(digest("named"), ["report"], "", ("red",))})
+        self.auth.confirm(0)
+        self.router, self.gate = Router(self.auth), Gate(self, self, number)
+        self.port = ClientPort(
+            Mock(),
+            self.router,
+            Http(self.router, lambda: 0, lambda *_: False).protocol,
+            Poller(),
+            None,
+            FleetPort(self.gate, self.router) if has_gate else None,
+        )
+        self.spawn = asyncio.ensure_future
+
+    async def start(self):
+        self.server = await asyncio.get_running_loop().create_server(self.port, "127.0.0.1", 0)
+        self.url = f"http://127.0.0.1:{self.server.sockets[0].getsockname()[1]}"
+        return self
+
+    def is_shared(self, token):
+        return not token
+
+    async def admit(self, token, team, name):
+        await self.admitted.wait()
+        if name == "alias":
+            raise Forbidden("the token lab is that of a banned worker")
+
+    def send(self, reducer, data):
+        self.sent.append((reducer, frames := relayed.decode(data)))
+        self.gate.on_answers(relayed.Answers(list(zip(frames.links, frames.frames, strict=True))))
+
+    def move(self, *reducers):
+        self.places = Places(reducers, None, 0)
+        self.gate.on_moved()
+
+
+class Task:
+    def __init__(self, link, name):
+        self.answers, self.resets = [], []
+        self.send = link.channel(name, self.answers.append, lambda: self.resets.append(None)).send
+
+
+def start_worker(*urls, token="good", tasks=("t",)):
+    """It calls the nodes in the order given."""
+    access = Access(urls, token, None)
+    addresses = sorted(access.addresses(), key=lambda address: urls.index(address.url))
+    link = FleetLink(Mock(addresses=lambda: addresses))
+    link.tasks = [Task(link, name) for name in tasks]
+    link.running = asyncio.create_task(link.run())
+    return link
+
+
+async def connected(*urls, **options):
+    link = start_worker(*urls, **options)
+    await until(lambda: link.tasks[0].resets)
+    return link
+
+
+def scenario(test):
+    @functools.wraps(test)
+    def run(**arguments):
+        uvloop.run(asyncio.wait_for(test(**arguments), 60))
+
+    return run
+
+
+@scenario
+async def test_each_task_of_each_worker_gets_its_own_answers_in_order():
+    node = await Node().start()
+    links = [await connected(node.url, tasks=("t", "u")) for _ in range(3)]
+    tasks, sizes = [task for link in links for task in link.tasks], [1, 100_000, 0, 3_000_000, 7]
+    for size in sizes:
+        for number, task in enumerate(tasks):
+            task.send(frame(bytes([number]) * size))
+    await until(lambda: all(len(task.answers) == len(sizes) for task in tasks))
+    for number, task in enumerate(tasks):
+        assert task.answers == [frame(bytes([number]) * size) for size in sizes]
+    assert len({(frames.task, link) for _, frames in node.sent for link in frames.links}) == 6
+
+
+@scenario
+async def test_a_turns_frames_go_in_one_message():
+    node = await Node().start()
+    tasks = [(await connected(node.url)).tasks[0] for _ in range(20)]
+    for task in tasks:
+        task.send(frame())
+    await until(lambda: all(task.answers for task in tasks))
+    assert len(node.sent) <= 2
+
+
+@scenario
+async def test_a_hello_gets_its_tokens_team_whatever_it_claims_and_later_frames_wait_for_it():
+    node = await Node().start()
+    node.admitted.clear()
+    (task,) = (await connected(node.url, token="named")).tasks
+    sent = [frame(hello=WorkerInfo("w", "t", "z", team="blue", token="admin")), frame(b"next")]
+    for one in sent:
+        task.send(one)
+    await until(lambda: any(len(link.held or ()) == 2 for link in node.gate._links.values()))
+    node.admitted.set()
+    await until(lambda: task.answers == sent)
+    worker = node.sent[0][1].hellos[0].worker
+    assert (worker.name, worker.team, worker.token) == ("w", "red", "lab") and worker.token_id
+
+
+@pytest.mark.parametrize(
+    ("token", "has_gate", "error", "words"),
+    [
+        ("wrong", True, Unauthorized, "refused the token"),
+        ("reader", True, Forbidden, "role report"),
+        ("good", False, Forbidden, "CLIPPOOL_CELLS=1"),
+    ],
+)
+@scenario
+async def test_a_refused_connection_ends_the_link_with_the_cause(token, has_gate, error, words):
+    with pytest.raises(error, match=words):
+        await start_worker((await Node(has_gate=has_gate).start()).url, token=token).running
+
+
+@pytest.mark.parametrize(
+    ("bad", "error", "words"),
+    [
+        (lambda: b"short", Malformed, "at least"),
+        (lambda: frame(hello=WorkerInfo("w", "t", "z"))[:-1], Malformed, "shorter than"),
+        (lambda: frame(hello=WorkerInfo("", "t", "z")), Malformed, "name"),
+        (lambda: frame(hello=WorkerInfo("w", "other", "z")), Malformed, "channel of t"),
+        (lambda: frame(hello=WorkerInfo("alias", "t", "z")), Forbidden, "banned"),
+        (lambda: frame(bytes(MAX_FRAME_BYTES)), TooLarge, "at most"),
+    ],
+)
+@scenario
+async def test_a_bad_frame_is_refused_and_reaches_no_leader(bad, error, words):
+    node = await Node().start()
+    link = await connected(node.url, token="named")
+    link.tasks[0].send(bad())
+    with pytest.raises(error, match=words):
+        await link.running
+    assert not node.sent and not node.gate._links and not node.router.arriving.held_bytes
+
+
+@scenario
+async def test_revoking_a_token_ends_its_open_connections():
+    node = await Node().start()
+    link = await connected(node.url, token="named")
+    node.auth.set_named({})
+    link.tasks[0].send(frame())
+    with pytest.raises(Unauthorized):
+        await link.running
+    assert not node.sent
+
+
+@scenario
+async def test_workers_hear_only_of_their_own_leaders_move():
+    node = await Node().start()
+    after = Places(["a", "b"], None, 0)
+    stays, moves = (next(f"t{n}" for n in range(99) if after.owner_of(f"t{n}") == one) for one in "ab")
+    staying, moving = (await connected(node.url, tasks=(stays, moves))).tasks
+    moving.send(frame())
+    await until(lambda: moving.answers)
+    node.move("a", "b")
+    await until(lambda: len(moving.resets) == 2)
+    moving.send(frame())
+    await until(lambda: len(moving.answers) == 2)
+    assert [to for to, _ in node.sent] == ["a", "b"] and len(staying.resets) == 1
+
+
+def cut_off(node):
+    node.move()
+
+
+def stop(node):
+    node.router.is_closing = True
+
+
+def hang_up(node):
+    for link in list(node.gate._links.values()):
+        link.worker.connection.transport.abort()
+
+
+def fall_silent(node):
+    for link in node.gate._links.values():
+        link.worker.connection.write = lambda data: None
+
+
+@pytest.mark.parametrize("fault", [cut_off, stop, hang_up, fall_silent])
+@scenario
+async def test_a_worker_leaves_a_gate_that_fails_it(fault):
+    first, second = await Node(1).start(), await Node(2).start()
+    with socket.create_server(("127.0.0.1", 0)) as paused:  # it accepts, and never answers
+        (task,) = (
+            await connected(first.url, f"http://127.0.0.1:{paused.getsockname()[1]}", second.url)
+        ).tasks
+        await until(lambda: first.gate._links)
+        fault(first)
+        task.send(frame())
+        await until(lambda: len(task.resets) == 2)
+    task.send(frame(b"again"))
+    await until(lambda: second.sent and frame(b"again") in task.answers)
+
+
+@scenario
+async def test_a_worker_stays_with_a_late_gate_that_answers_before_another():
+    node = await Node().start()
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        link = await connected(node.url, f"http://127.0.0.1:{paused.getsockname()[1]}")
+        (task,), (gates_end,) = link.tasks, (await until(lambda: node.gate._links)).values()
+        connection, late = gates_end.worker.connection, []
+        connection.write = late.append
+        task.send(frame())
+        await until(lambda: link.problem)
+        del connection.write
+        connection.write(b"".join(late))
+        await until(lambda: not link.problem)
+    assert task.answers == [frame()] and len(task.resets) == 1
+
+
+@scenario
+async def test_a_flood_is_slowed_and_loses_nothing(monkeypatch):
+    monkeypatch.setattr(fleet_link, "PING_AFTER_S", 60)
+    monkeypatch.setattr(fleet, "BURST_S", 0.01)
+    node, loop = await Node().start(), asyncio.get_running_loop()
+    (task,) = (await connected(node.url)).tasks
+    began_at = loop.time()
+    for count in range(100, 501, 100):
+        for _ in range(100):
+            task.send(frame())
+        await until(lambda count=count: len(task.answers) == count)
+    assert loop.time() - began_at > 350 * fleet.PACKET_BYTES / fleet.BYTES_PER_S
+
+
+@scenario
+async def test_a_worker_that_reads_no_answers_is_dropped():
+    node = await Node().start()
+    link = await connected(node.url)
+    (number,) = await until(lambda: node.gate._links)
+    link._connection.transport.pause_reading()
+    for _ in range(2 * fleet.MAX_UNREAD_BYTES // 2**20):
+        node.gate.on_answers(relayed.Answers([(number, bytes(2**20))]))
+    assert not node.gate._links and not node.router.unread.held_bytes
+
+
+@scenario
+async def test_the_last_frame_before_a_close_is_delivered():
+    node = await Node().start()
+    link = await connected(node.url)
+    link.tasks[0].send(frame(b"first"))
+    await until(lambda: node.sent)
+    link.tasks[0].send(frame(b"leaving"))
+    link.close()
+    await link.running
+    await until(lambda: node.sent[-1][1].frames == [frame(b"leaving")] and not node.gate._links)
+
+
+@scenario
+async def test_a_bug_in_a_callback_ends_the_link():
+    link = await connected((await Node().start()).url)
+    link.channel("u", lambda answer: 1 / 0, lambda: None).send(frame())
+    with pytest.raises(ZeroDivisionError):
+        await link.running
