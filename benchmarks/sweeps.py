@@ -8,7 +8,7 @@ from clippool.analysis.evaluation import Counted, Evaluation, Singles
 from clippool.model.folding import CountedDraw, fold
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import Metric, Spec, key_of
-from clippool.pooling.draws import column_of
+from clippool.pooling.provenances import column_of
 from clippool.stopping import Scores
 
 # Suites, the share of shards that are missing, and the share of workers that score 0.

@@ -8,8 +8,8 @@ import pytest
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
 from clippool.analysis.baselines import check_same_tasks
+from clippool.model.draws import SUSPICIONS
 from clippool.model.errors import Invalid
-from clippool.model.provenance import LostDraw
 from clippool.pooling.killers import may_have_killed
 from tests.analysis.test_baselines import of_files, of_lm_eval
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
@@ -90,7 +90,7 @@ def test_a_tenth_of_the_workers_that_lose_half_of_their_passes_leave_no_bias():
 @known("stand-ins that later waves take at about their lost draws' ages, by chance, pass for killers")
 def test_waves_that_take_stand_ins_at_any_age_leave_no_draw_unknown():
     ages = np.random.default_rng(0).uniform(5, 40, 26)
-    lost = [LostDraw(0, "preempted", age_s, suspect="early") for age_s in ages.tolist()]
+    lost = np.full(26, SUSPICIONS.index("early"))
     assert not may_have_killed(lost, np.arange(26) // 2, ages, np.zeros(26, bool), 1000).any()
 
 

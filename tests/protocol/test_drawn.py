@@ -131,3 +131,9 @@ def test_a_worker_that_is_left_out_takes_away_its_scores_and_its_ages_but_no_los
     again, kept = resumed(rows, [scored(0, score=0.0)], without_workers=["b"])
     assert (again.scores, again.lost) == (0, (LostDraw(0, "preempted", 2, ("a", "")),))
     assert kept.lost == (LostDraw(1, "preempted", 0.001, ("b", "")),)
+
+
+def test_a_job_closes_if_its_only_suspect_draws_ran_at_an_earlier_close():
+    rows = lost(0, {"cause": Cause.RETRIED, "suspect": 3}), *map(scored, range(8))
+    result = conclude(sealed_of(replace(SPEC, shards=4), table(rows)), 3).job.result
+    assert (result.estimate, result.redrawn) == (1, {"retried": 1})

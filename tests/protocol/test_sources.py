@@ -23,6 +23,6 @@ def test_any_mix_of_names_and_provenances(own):
     assert rows["worker"].tolist() == list(map(source_key, workers))
     assert list(map(name_of, rows["worker"].tolist())) == workers
     if any(one in TOLD for one in own):
-        assert provenance.tolist() == [None if isinstance(one, str) else one for one in own]
+        assert provenance.lost.sizes.tolist() == [one in TOLD for one in own]
     else:
         assert provenance is None

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 import clippool
 from clippool.model.provenance import RETRIED, Provenance, source_key, worker_of, workers_of
-from clippool.pooling.draws import column_of
+from clippool.pooling.provenances import column_of
 from clippool.protocol.reports.reruns import have_failed
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry
 from clippool.stopping import Rule, Scores

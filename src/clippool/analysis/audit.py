@@ -19,7 +19,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
-from clippool.pooling.draws import column_of
+from clippool.pooling.provenances import column_of
 from clippool.stopping import Rule, Scores, pool_to_goal, with_baseline
 
 # Another processor or numpy build may round the last digits differently.

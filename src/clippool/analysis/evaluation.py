@@ -167,8 +167,8 @@ class Evaluation:
     @cached_property
     def _workers(self) -> set[str]:
         scores, name_of, _ = self.counted
-        shared = () if scores.provenance is None else (one.others for one in scores.provenance if one)
-        return set(map(name_of, np.unique(scores.worker).tolist())).union(*shared)
+        shared = () if scores.provenance is None else scores.provenance.helpers()
+        return set(map(name_of, np.unique(scores.worker).tolist())).union(shared)
 
     def _with_own(self, doubted: frozenset[str]) -> frozenset[str]:
         doubted = doubted.union(self.result.doubted_workers, self.later_doubts)

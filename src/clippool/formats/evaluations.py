@@ -18,7 +18,7 @@ from clippool.formats.running.reports import FileReports
 from clippool.formats.table import distinct
 from clippool.model.errors import Invalid
 from clippool.model.spec import Spec, key_of
-from clippool.pooling.draws import column_of
+from clippool.pooling.provenances import column_of
 from clippool.stopping import Scores
 
 

@@ -18,7 +18,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Spec, Weighting
 from clippool.pooling.bound import clip_bound, limits_of_verdict
 from clippool.pooling.doubts import interval_of, share_suspects
-from clippool.pooling.draws import Draws, Provenances
+from clippool.pooling.draws import Draws
 from clippool.pooling.estimator import Fit, Weighed, fit, judges_of, on_log_scale, verdict_of
 from clippool.pooling.fixed_tasks import for_these_tasks
 from clippool.pooling.flags import accused, flags
@@ -26,6 +26,7 @@ from clippool.pooling.interval import Blanks, Interval
 from clippool.pooling.listed import Listed
 from clippool.pooling.mean import mean_size
 from clippool.pooling.precision import precision_cap
+from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import (
     ESTIMATOR_VERSION,
     MAX_N,

@@ -98,8 +98,7 @@ def _if_doubted_are_broken(interval: Interval) -> None:
     is_sound[reports.workers.among(names)[0]] = False
     kept = fit.kept * reports.each(is_sound)
     if fit.ages:  # unless a report says who ran each rollout, a helper may have run nearly all
-        helpers = fit.ages.stand_ins.rollouts.runners.helpers_among(names)
-        kept = kept * np.array([not own for own in helpers])[reports.rows]
+        kept = kept * ~fit.ages.stand_ins.rollouts.runners.helpers_among(names)[1][reports.rows]
     if (shared := fit.shared) and count(is_doubted := shared.rollouts.runners.among(names)):
         shift, is_emptied = shared.without(is_doubted[shared.shared.runner])
         kept = np.where(shared.is_shared, fit.kept * ~is_emptied, kept)

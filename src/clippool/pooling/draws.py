@@ -1,4 +1,4 @@
-"""The draws behind a job's reports, read from their provenance into columns.
+"""The draws behind a job's reports, as their provenance lists them.
 
 A report that gives one length is *timed whole*: it is a single draw, whatever its n. One that gives a length
 and a score for each of several rollouts is *timed by rollout*. A *slot* is one rollout of a report that lists
@@ -7,31 +7,29 @@ its scores. Nothing here is trusted: what does not fit its report is read as not
 
 from collections.abc import Sequence
 from functools import cached_property
-from operator import attrgetter
-from typing import Any, NamedTuple, get_args
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
+from clippool.model.causes import Cause
 from clippool.model.limits import MAX_ESTIMATE
-from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, LossCause, LostDraw, Provenance
+from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT
 from clippool.pooling.killers import may_have_killed
-from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range, total
-
-Provenances = NDArray[np.object_]  # a `Provenance` or None for each report
+from clippool.pooling.provenances import Provenances, Ragged
+from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range, count, total
 
 ROUNDING = 1e-5  # of the scores' mean size: how far their mean may be from the report's
 MAX_S = 1e30
 _NO_PLACES, _NONE = np.zeros(0, np.int64), np.zeros(0, bool)
-_CAUSES = {cause: at for at, cause in enumerate(sorted(get_args(LossCause)))}
-_IS_CENSORING = np.array([cause in CENSORING_CAUSES for cause in _CAUSES])
+_CAUSES = sorted((cause.name.lower(), cause.value) for cause in Cause)
+_IS_CENSORING = np.array([cause.name.lower() in CENSORING_CAUSES for cause in Cause])
 
 
-def column_of(provenance: Sequence[Provenance | None]) -> Provenances | None:
-    """These as the estimator takes them, or None if none tells of its draws or its helpers."""
-    if not any(one and (one.lost or one.seconds or one.others or one.ran_by) for one in provenance):
-        return None
-    return np.fromiter(provenance, object, len(provenance))
+def values_of(column: Ragged, reports: Mask) -> Any:
+    """Those of these reports."""
+    if count(column.sizes * ~reports):
+        return column.values.compress(reports.repeat(column.sizes))
+    return column.values
 
 
 class Lost(NamedTuple):
@@ -53,7 +51,7 @@ class LostDraws(NamedTuple):
     is_censored: Mask
     is_cut_short: Mask
     in_doubt: Mask  # it is marked `cut_short` or `suspect`, so it may have met its own end
-    place: Ints  # in `Draws.listed`
+    place: Ints  # in `Provenances.lost`
 
     def only(self, chosen: Mask) -> "LostDraws":
         return LostDraws._make(column[chosen] for column in self)
@@ -74,15 +72,11 @@ class Draws:
 
     def __init__(self, provenance: Provenances, n: Floats, unscored: Floats, metrics: Sequence[str]) -> None:
         """`n` is each report's largest over the `metrics`, which are in their declared order."""
-        self.given: list[Provenance] = provenance.tolist()  # read only where `lengths` has found something
-        self._told_at = provenance.nonzero()[0]
-        self._told: list[Provenance] = provenance.take(self._told_at).tolist()
-        self._columns = [sorted(metrics).index(name) for name in metrics]
-        time_bytes = self.lengths("seconds")
-        slots, odd_bytes = np.divmod(self.lengths("scores"), 8 * len(metrics))
-        self.slots = slots * (odd_bytes == 0)
-        self.is_timed_whole = time_bytes == 4
-        self.is_timed_by_rollout = (time_bytes == 4 * self.slots) & (self.slots > 1)
+        self.given, self._columns = provenance, [sorted(metrics).index(name) for name in metrics]
+        slots, odd_scores = np.divmod(provenance.scores.sizes, len(metrics))
+        self.slots = slots * (odd_scores == 0)
+        self.is_timed_whole = provenance.seconds.sizes == 1
+        self.is_timed_by_rollout = (provenance.seconds.sizes == self.slots) & (self.slots > 1)
 
         self.redrawn: dict[str, int] = {}  # the rollouts that have a stand-in, by their first draw's cause
         self.stand_ins = np.zeros(len(n))
@@ -95,28 +89,20 @@ class Draws:
         # For each listed draw. It is in doubt, and was blamed for its worker's death, or ran at a close.
         self.was_blamed = self.was_running = _NONE
         self.was_first = _NONE  # of its rollout's draws
-        self.listed = [draw for one in self._told if one.lost for draw in one.lost]
-        if self.listed:
-            self._read_losses(self.listed, np.minimum(n, MAX_N), unscored)
+        if len(provenance.lost.values):
+            self._read_losses(provenance.lost, np.minimum(n, MAX_N), unscored)
         self.lost = self.in_slots.summed()
 
-    def lengths(self, field: str) -> Ints:
-        """Of that field in each report's provenance, or 0 if it has none."""
-        found = np.zeros(len(self.given), np.int64)
-        found[self._told_at] = list(map(len, map(attrgetter(field), self._told)))
-        return found
-
-    def _read_losses(self, listed: list[LostDraw], n: Floats, unscored: Floats) -> None:
-        report = self._told_at.repeat([len(one.lost or ()) for one in self._told])
-        rollout = np.array([one.rollout for one in listed], float).clip(EVERY_ROLLOUT, 2**31).astype(np.int64)
-        age_s = np.fmax([one.age_s for one in listed], 0.0).clip(max=MAX_S)
-        cause = np.array([_CAUSES[one.cause] for one in listed])
+    def _read_losses(self, lost: Ragged, n: Floats, unscored: Floats) -> None:
+        report, listed = np.arange(len(n)).repeat(lost.sizes), lost.values
+        rollout, cause = listed["rollout"].copy(), listed["cause"].astype(np.int64)
+        age_s = np.minimum(np.fmax(listed["age_s"], 0.0), MAX_S)
         is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
-        in_doubt = np.array([bool(one.cut_short or one.suspect) for one in listed]) & (age_s > 0)
-        is_cut_short, has_crashed = is_censored | in_doubt, in_doubt & (cause == _CAUSES["crashed"])
-        is_killer = may_have_killed(listed, report * 2**32 + rollout, age_s, has_crashed, total(n))
+        in_doubt = (listed["cut_short"] | (listed["suspect"] > 0)) & (age_s > 0)
+        is_cut_short, has_crashed = is_censored | in_doubt, in_doubt & (cause == Cause.CRASHED.value)
+        is_killer = may_have_killed(listed["suspect"], report * 2**32 + rollout, age_s, has_crashed, total(n))
         is_censored &= ~is_killer
-        self.was_blamed, self.was_running = has_crashed | is_killer, in_doubt & (cause == _CAUSES["retried"])
+        self.was_blamed, self.was_running = has_crashed | is_killer, in_doubt & (cause == Cause.RETRIED.value)
         is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
         in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
         each = LostDraws(slot, age_s, is_censored, is_cut_short, in_doubt, np.arange(len(slot)))
@@ -134,13 +120,13 @@ class Draws:
         is_first, is_reached = np.zeros(len(slot), bool), earlier(is_every) == 0
         is_first[np.unique(report * 2**32 + rollout, return_index=True)[1]] = True
         self.was_first = is_first
-        has_score = (unscored[report] == 0) | (cause != _CAUSES["overdue"])
+        has_score = (unscored[report] == 0) | (cause != Cause.OVERDUE.value)
         has_score[in_slot] = ~np.isnan(self._slot_scores[slot[in_slot]]).all(axis=1)
         for_one, for_rest = is_first & is_reached & ~is_every & has_score, is_reached & is_every
         for_one &= earlier(for_one) < n[report]
         rollouts = for_one + for_rest * (n - by_report(for_one))[report]
-        by_cause = np.bincount(cause, rollouts).tolist()
-        self.redrawn = {name: int(own) for name, own in zip(_CAUSES, by_cause, strict=False) if own}
+        by_cause = np.bincount(cause, rollouts, len(Cause)).tolist()
+        self.redrawn = {name: int(by_cause[at]) for name, at in _CAUSES if by_cause[at]}
         self.stand_ins = by_report(rollouts)
         self.unlisted = np.maximum(n * by_report(for_rest), by_report(for_one & ~in_slot))
         of_whole = (for_one | for_rest) & (self.stand_ins == n)[report]
@@ -166,8 +152,7 @@ class Draws:
 
     @cached_property
     def _slot_scores(self) -> Floats:
-        packed = [self.given[at].scores for at in self.slots.nonzero()[0].tolist()]
-        return np.frombuffer(b"".join(packed), "<f8").reshape(-1, len(self._columns))
+        return values_of(self.given.scores, self.slots > 0).reshape(-1, len(self._columns))
 
     @cached_property
     def whole_seconds(self) -> Floats:
@@ -187,8 +172,7 @@ class Draws:
         return seconds
 
     def _seconds(self, reports: Mask, places: Mask) -> Floats:
-        packed = [self.given[at].seconds for at in reports.nonzero()[0].tolist()]
-        given, seconds = np.frombuffer(b"".join(packed), "<f4"), np.full(len(places), np.nan, np.float32)
+        given, seconds = values_of(self.given.seconds, reports), np.full(len(places), np.nan, np.float32)
         seconds[places] = np.where((given >= 0) & (given <= MAX_S), given, np.nan)
         return seconds
 

@@ -20,7 +20,7 @@ from clippool.model.rows import are_valid
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Metric, Weighting, check_value_range, key_of
 from clippool.pooling.counted import Plan, pool_planned
-from clippool.pooling.draws import Provenances, column_of
+from clippool.pooling.provenances import Provenances, column_of
 from clippool.pooling.reports import Ints, Range, Settings
 
 MAX_WHOLE = 2**53
@@ -137,7 +137,7 @@ def pool(
         ),
         None if group is None else group[chosen],
         keys[chosen],
-        None if draws is None else draws[chosen],
+        None if draws is None else draws.only(chosen),
     )
     result = pool_planned(*columns, name_of, plan, settings, conflicting)
     return msgspec.structs.replace(result, flags={**result.flags, "invalid": invalid}) if invalid else result

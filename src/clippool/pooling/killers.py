@@ -4,13 +4,10 @@ Draws that began together may kill together. But they go on killing: later ones 
 at the age of the draw that it replaces. A wave does neither. The interval allows a killer any score.
 """
 
-from collections.abc import Sequence
-from typing import get_args
-
 import numpy as np
 
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.provenance import LostDraw, Suspicion
+from clippool.model.draws import SUSPICIONS
 from clippool.pooling.reports import Floats, Ints, Mask, count
 
 PER_DEATH, PER_REPEAT = 4, 16  # the suspect draws that one lone death makes unknown, or one such stand-in
@@ -18,22 +15,19 @@ SAME_AGE, SAME_AGE_S = 0.3, 4.0  # ages differ by no more than that share, and t
 DUE_DEATHS = 3  # if so many stand-ins should have killed, all are harmless once in twenty times
 
 
-def may_have_killed(
-    listed: Sequence[LostDraw], rollout: Ints, age_s: Floats, alone: Mask, draws: float
-) -> Mask:
+def may_have_killed(marks: Ints, rollout: Ints, age_s: Floats, alone: Mask, draws: float) -> Mask:
     """Which `suspect` draws are unknown, in a job of so many first `draws`.
 
     Each array is by lost draw, and a rollout's are in the order of their starts. Some died `alone`.
 
-    >>> lost, nobody = [LostDraw(0, "preempted", suspect="early")] * 3, np.zeros(3, bool)
+    >>> lost, nobody = np.full(3, SUSPICIONS.index("early")), np.zeros(3, bool)
     >>> ages = np.array([11, 12, 12.5])
     >>> [count(may_have_killed(lost, np.array(own), ages, nobody, 8)) for own in ([0, 1, 2], [0, 1, 1])]
     [0, 3]
     """
-    marks = [one.suspect for one in listed]
-    if not any(marks):
+    if not marks.any():
         return np.zeros(len(marks), bool)
-    early, ragged, host = (np.array([one == kind for one in marks]) for kind in get_args(Suspicion))
+    early, ragged, host = (marks == SUSPICIONS.index(kind) for kind in ("early", "ragged", "host"))
     at = (early | ragged | host | alone).nonzero()[0]
     at = at[rollout[at].argsort(kind="stable")]
     first, again = at[:-1], at[1:]

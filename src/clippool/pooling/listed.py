@@ -119,11 +119,12 @@ class Listed:
 
     def accused(self, name_of: Callable[[int], str]) -> set[str]:
         """The names of the workers that these steps convicted."""
-        names, keys = self._runners.names, self._runners.keys[self._accused & self._runners.is_named]
+        is_accused = self._accused & self._runners.is_named
+        names, keys = self._runners.names_of(is_accused), self._runners.keys[is_accused]
         return {names.get(key) or name_of(key) for key in keys.tolist()}
 
     def doubted(self) -> frozenset[str]:
         """The workers that other jobs cast doubt on, and that ran rollouts of other workers' shards."""
         if self._settings.own_scores or not self._settings.doubted:
             return frozenset()
-        return frozenset().union(*self._runners.helpers_among(self._settings.doubted))
+        return frozenset(self._runners.helpers_among(self._settings.doubted)[0])

@@ -103,7 +103,7 @@ def share_of_own_ends(stand_ins: StandIns) -> Floats:
     hung = _hung(group[at], lost.age_s[at], draws.stand_in_seconds[at], finished, lives)
     found: Floats = np.bincount(group[at], hung, groups)
     in_death = in_doubt & ~at
-    if deaths := count(in_doubt & draws.was_blamed):
+    if count(in_death) and (deaths := count(in_doubt & draws.was_blamed)):
         # Machines that go for a while also take a few stand-ins, which began later than the other draws.
         first_s = lost.age_s[in_death & draws.was_first]
         is_judged = in_death & (lost.age_s >= (first_s.min() if len(first_s) else 0))

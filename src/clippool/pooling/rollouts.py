@@ -1,13 +1,13 @@
 """The single rollouts that reports list: who ran each one, and its score in one metric."""
 
-from collections import defaultdict
 from functools import cached_property
-from itertools import chain, count
 
 import numpy as np
 
 from clippool.model.provenance import source_key
-from clippool.pooling.draws import Draws
+from clippool.pooling.draws import Draws, values_of
+from clippool.pooling.passes import Keys
+from clippool.pooling.provenances import NOBODY
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, Reports, Workers, most
 from clippool.pooling.survey import largest, ordered
 
@@ -22,48 +22,58 @@ class Runners:
     """
 
     def __init__(self, draws: Draws, workers: Workers) -> None:
-        self._draws, self.is_shared = draws, np.zeros(len(draws.slots), bool)
-        sizes = draws.lengths("ran_by")
-        at = ((sizes == 4 * draws.slots) & (sizes > 0)).nonzero()[0]
-        given = [draws.given[one] for one in at.tolist()]
-        met = defaultdict[str, int](count().__next__)
-        others = np.fromiter(
-            map(met.__getitem__, chain.from_iterable([one.others for one in given])), np.int64
-        )
-        listed = np.fromiter(map(source_key, met), np.uint64, len(met))
-        self.names = dict(zip(listed.tolist(), met, strict=True))  # by key, of those others
-        self.keys, number = np.unique(np.append(workers.keys, listed), return_inverse=True)
-        number = np.append(number[: len(workers.keys)], number[len(workers.keys) :][others])
+        given, sizes = draws.given, draws.given.ran_by.sizes
+        self._draws, self.is_shared = draws, (sizes == draws.slots) & (sizes > 0)
+        self._others = given.used(values_of(given.others, self.is_shared))
+        keys = np.append(workers.keys, given.keys.take(self._others))
+        self.keys, number = np.unique(keys, return_inverse=True)
         self.count, self.is_named = len(self.keys), self.keys != 0
         self.of_worker = number[: len(workers.keys)]  # for each of the job's `Workers`
         self.of_report = self.of_worker[workers.of_report]
-
-        index = np.frombuffer(b"".join(one.ran_by for one in given), "<u4").astype(np.int64)
-        counts, slots = np.array([len(one.others) for one in given], np.int64), draws.slots[at]
-        self.is_shared[at] = True
-        self._is_other = (index > 0) & (index <= counts.repeat(slots))  # an index past the list says nothing
-        index += (len(workers.keys) - 1 + counts.cumsum() - counts).repeat(slots)
-        self._others = number[index[self._is_other]]
+        self._of_name = np.full(len(given.keys) + 1, NOBODY)
+        self._of_name[self._others] = number[len(workers.keys) :]
 
     @cached_property
     def of_slot(self) -> Ints:
-        found: Ints = self.of_report.repeat(self._draws.slots)
-        found[self.is_shared.repeat(self._draws.slots).nonzero()[0][self._is_other]] = self._others
+        draws = self._draws
+        found: Ints = self.of_report.repeat(draws.slots)
+        others = self._of_name.take(values_of(draws.given.ran_by, self.is_shared))
+        at = slice(None) if len(others) == len(found) else self.is_shared.repeat(draws.slots)
+        found[at] = np.where(others == NOBODY, found[at], others)
         return found
 
     @cached_property
     def of_lost(self) -> Ints:
         """The worker of each draw of `Draws.in_slots`, or -1 if it is not named, or is none of these."""
-        draws, number = self._draws, dict(zip(self.keys.tolist(), count(), strict=False))
-        named = (draws.listed[at].lost_by for at in draws.in_slots.place.tolist())
-        return np.fromiter((number.get(source_key(one[0]), -1) if one else -1 for one in named), np.int64)
+        given, number = self._draws.given, self._of_name.copy()
+        lost_by = given.lost.values["lost_by"].take(self._draws.in_slots.place)
+        rest = given.used(lost_by.compress(number.take(lost_by) == NOBODY))
+        at = self.keys.searchsorted(keys := given.keys.take(rest))
+        number[rest] = np.where(self.keys.take(at, mode="clip") == keys, at, NOBODY)
+        return number.take(lost_by)
 
-    def helpers_among(self, names: frozenset[str]) -> list[frozenset[str]]:
-        """For each of the job's reports, those of these workers that it lists as `others`."""
-        return [names.intersection(one.others if one else ()) for one in self._draws.given]
+    def names_of(self, chosen: Mask) -> dict[int, str]:
+        """By key: those of these workers that ran rollouts of other workers' shards."""
+        given, places = self._draws.given, self._others[chosen[self._of_name[self._others]]]
+        return {
+            key: given.names[at] for key, at in zip(given.keys[places].tolist(), places.tolist(), strict=True)
+        }
+
+    def helpers_among(self, names: frozenset[str]) -> tuple[set[str], Mask]:
+        """Those of these workers that any report lists as `others`, and which of the job's reports do."""
+        given = self._draws.given
+        is_named = np.append(np.isin(given.keys, _keys_of(names)), False)
+        at = is_named.take(given.others.values).nonzero()[0]
+        lists_one = np.zeros(len(given.others.sizes), bool)
+        lists_one[given.others.sizes.cumsum().searchsorted(at, "right")] = True
+        return set(map(given.names.__getitem__, given.used(given.others.values[at]).tolist())), lists_one
 
     def among(self, names: frozenset[str]) -> Mask:
-        return np.isin(self.keys, np.fromiter(map(source_key, names), np.uint64, len(names))) & self.is_named
+        return np.isin(self.keys, _keys_of(names)) & self.is_named
+
+
+def _keys_of(names: frozenset[str]) -> Keys:
+    return np.fromiter(map(source_key, names), np.uint64, len(names))
 
 
 class Rollouts:

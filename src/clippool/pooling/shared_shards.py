@@ -17,6 +17,7 @@ import numpy as np
 
 from clippool.model.censoring import MIN_AGE_S
 from clippool.pooling.correction import Correction, Sensitivity, largest_value
+from clippool.pooling.provenances import NOBODY
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollouts import Rollouts
 from clippool.pooling.shifts import Shifts
@@ -67,9 +68,8 @@ def _own_losses(rollouts: Rollouts) -> Floats | None:
     """As in `Losses`. A draw that was stopped whatever its length thins nobody."""
     draws, runners = rollouts.draws, rollouts.runners
     may_thin = ~(draws.in_slots.is_censored & (draws.in_slots.age_s <= MIN_AGE_S))
-    if not (
-        count(may_thin) and all(draws.listed[at].lost_by for at in draws.in_slots.place[may_thin].tolist())
-    ):
+    lost_by = draws.given.lost.values["lost_by"].take(draws.in_slots.place)
+    if not count(may_thin) or count(may_thin & (lost_by == NOBODY)):
         return None
     lost = np.bincount(runners.of_lost[may_thin] + 1, minlength=runners.count + 1)[1:]
     ran = np.bincount(shared_of(rollouts)[1].runner, minlength=runners.count)

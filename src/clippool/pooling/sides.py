@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 from clippool.model.coverage import rollouts_run, with_plan
 from clippool.model.result import Result
 from clippool.pooling.counted import pool_counted
-from clippool.pooling.draws import Provenances
 from clippool.pooling.interval import Interval
+from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import MAX_N, Floats, Mask, Range
 
 

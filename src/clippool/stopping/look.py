@@ -13,10 +13,10 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
 from clippool.pooling import arguments_of
-from clippool.pooling.draws import Provenances
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.interval import Interval
 from clippool.pooling.pairs import Paired, Pairs, Strata
+from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import TINY
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping.order import MIN_LOOK_COVERAGE, Z_95
@@ -53,15 +53,13 @@ class Scores(NamedTuple):
     def joined(cls, parts: Sequence["Scores"]) -> "Scores":
         columns: list[Any] = [np.concatenate(own) for own in zip(*(part[:-1] for part in parts), strict=True)]
         if any(part.provenance is not None for part in parts):
-            given = [
-                np.full(len(part.shard), None) if part.provenance is None else part.provenance
-                for part in parts
-            ]
-            columns.append(np.concatenate(given))
+            given = [part.provenance or Provenances.of([None] * len(part.shard)) for part in parts]
+            columns.append(Provenances.joined(given))
         return cls(*columns)
 
     def where(self, kept: NDArray[np.bool_]) -> "Scores":
-        return Scores._make(None if column is None else column[kept] for column in self)
+        provenance = self.provenance and self.provenance.only(kept)
+        return Scores(self.shard[kept], self.values[kept], self.worker[kept], self.unscored[kept], provenance)
 
 
 class _Sample(NamedTuple):

@@ -86,7 +86,7 @@ class Rule:
         """Whether these of that look's shards meet the goal, were they all that it had planned."""
         own = scores.where(self.place[scores.shard] < size)
         key = size, len(shards) < size
-        draws = () if own.provenance is None else tuple(own.provenance.tolist())
+        draws = own.provenance and own.provenance.fingerprint()
         state = hash((self.doubted, draws, shards.tobytes(), *(part.tobytes() for part in own[:-1])))
         if self._known.get(key, (None,))[0] != state:
             z_scale = EARLY_Z_SCALE if len(shards) < size else 1.0

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
-from clippool.model.draws import Draws, Stage
+from clippool.model.draws import Draws, Runner, Stage
 from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
 from clippool.protocol.job.notes import Notes
@@ -14,19 +14,23 @@ from clippool.protocol.reports.drawn import texts_of
 _OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
 
 
-def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[int]) -> Note:
-    """`runners` are the keys of those whose draws count.
+def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[Runner]) -> Note:
+    """`runners` are those whose draws count.
 
     A draw that was not heard to start did not run, and a score with no length only gives a rollout up.
+    One that ran and was then made void is DENIED as RETRIED.
     """
     rows, task_code = draws.array, dict[str, list[str]]()
-    for runner in map(draws.runners.__getitem__, runners):
+    for runner in runners:
         if runner.version:
             task_code.setdefault(runner.version, []).append(runner.name)
     stage = np.ascontiguousarray(rows["stage"])
     seconds, is_open = rows["seconds"], stage == int(Stage.GRANTED)
     ran = np.count_nonzero(stage == int(Stage.LOST)) + np.count_nonzero(seconds.take(is_open.nonzero()[0]))
     ran += np.count_nonzero((stage == int(Stage.SCORED)) & (seconds == seconds))
+    ran += np.count_nonzero(
+        rows["cause"].take((stage == int(Stage.DENIED)).nonzero()[0]) == int(Cause.RETRIED)
+    )
     (both := Notes()).add(note)
     both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(ran)}))
     return replace(both.total(both.failures.listed()), map_ended=note.map_ended)

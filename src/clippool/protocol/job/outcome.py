@@ -16,7 +16,7 @@ from clippool.model.note import Note
 from clippool.model.older_causes import with_older_causes
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.result import MetricResult, Redone
-from clippool.model.rollouts import ROLLOUTS_FORMAT, Layout
+from clippool.model.rollouts import ROLLOUTS_FORMAT
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
@@ -27,14 +27,11 @@ from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
 from clippool.protocol.job.redo_history import with_losses_left
 from clippool.protocol.job.verdicts import redone_for_verdicts
-from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
-from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.drawn import STILL_RUNNING
 from clippool.protocol.reports.fold import folded
-from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_at_close, have_failed
-from clippool.protocol.reports.singles import partial_shards
-from clippool.protocol.reports.sources import for_pooling, worker_keys
+from clippool.protocol.reports.sources import Folds
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
 
@@ -78,9 +75,11 @@ def pool_reports(
     spec: Spec, reports: Reports, failed: Failed = None, doubted: frozenset[str] = frozenset()
 ) -> Result:
     """Any draws that are open are still running."""
-    if not (reports := as_cells(spec, reports, STILL_RUNNING)).rows:
-        reports = Reports(metrics=len(spec.metric_names) or 1)
-    rows, name_of, provenance = for_pooling(spec, reports := folded(spec, reports), failed)
+    return _pooled(spec, Folds(spec, reports, STILL_RUNNING), failed, doubted)
+
+
+def _pooled(spec: Spec, folds: Folds, failed: Failed, doubted: frozenset[str]) -> Result:
+    rows, name_of, provenance = folds.for_pooling(failed)
     values = rows["values"]
     if spec.metrics:
         values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
@@ -90,20 +89,22 @@ def pool_reports(
         rows["worker"],
         name_of,
         unscored=rows["unscored"],
-        conflicting=_conflicting(reports),
+        conflicting=_conflicting(folds.figures),
         doubted=doubted,
         provenance=provenance,
         **arguments_of(spec),
     )
 
 
-def _final_result(sealed: Sealed, failed: Failed, partial: ShardSet) -> Result | None:
+def _final_result(sealed: Sealed, folds: Folds, failed: Failed) -> Result | None:
     """A goal that these reports meet stops the job, whatever sealed it."""
     spec, reports, is_covered = sealed.entry.spec, sealed.reports, sealed.is_covered
     if not spec.stop or not reports.rows:
-        return pool_reports(spec, reports, failed, sealed.doubted) if is_covered else None
-    rows, name_of, provenance = for_pooling(spec, reports, failed)
-    result = pool_to_goal(spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted, partial)
+        return _pooled(spec, folds, failed, sealed.doubted) if is_covered else None
+    rows, name_of, provenance = folds.for_pooling(failed)
+    result = pool_to_goal(
+        spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted, folds.partial
+    )
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"
     return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None
@@ -157,17 +158,17 @@ def _failed_shards(sealed: Sealed, in_draws: list[int]) -> int:
 
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
-    entry, note, partial = sealed.entry, sealed.note, partial_shards(sealed.entry.spec, sealed.reports)
-    draws, reports, failures = sealed.reports.draws, folded(entry.spec, sealed.reports), []
-    if draws.rows:
+    entry, note, stored = sealed.entry, sealed.note, sealed.reports
+    folds = Folds(entry.spec, stored)
+    reports, partial, failures = folds.figures, folds.partial, []
+    if stored.draws.rows:
         are_lacking = np.ones(entry.spec.shards, bool)
         are_lacking[reports.array["shard"]], are_lacking[list(partial)] = False, True
-        failures = failures_in(draws, Layout.of(entry.spec).per_shard, are_lacking)
-        runners = distinct(draws.array["runner"].take(drawn_of(draws.array).counted))
-        note = with_draws(note, draws, failures, runners.tolist())
+        failures = failures_in(stored.draws, entry.spec.most_rollouts or 1, are_lacking)
+        note = with_draws(note, stored.draws, failures, folds.runners())
     sealed = sealed._replace(reports=reports, note=note)
     failed = failed_at_close(entry, note, reports)
-    pooled = None if sealed.cause == "cancelled" else _final_result(sealed, failed, partial)
+    pooled = None if sealed.cause == "cancelled" else _final_result(sealed, folds, failed)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
         return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
     if pooled and pooled.estimate is None:  # every score for the first metric was cut
@@ -194,7 +195,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     if entry.stored.format < PROVENANCE_FORMAT:
         result = with_older_causes(result)
     job = replace(running(entry), status=status, result=result)
-    workers = worker_keys(reports) if entry.spec.task else b""
+    workers = folds.worker_keys() if entry.spec.task else b""
     closed = Closed(
         to_json(job),
         to_json(summary_of(job)),

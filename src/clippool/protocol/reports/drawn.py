@@ -30,6 +30,9 @@ class LostRows(NamedTuple):
     cut_short: NDArray[np.bool_]
     suspect: NDArray[np.uint8]
 
+    def only(self, chosen: NDArray[np.bool_]) -> "LostRows":
+        return self if chosen.all() else LostRows._make(np.compress(chosen, column) for column in self)
+
 
 class Drawn(NamedTuple):
     counted: Ints  # the place of each complete rollout's counted draw

@@ -150,7 +150,7 @@ def _exact_sums(matrix: Floats) -> Floats:
     return found
 
 
-def _summaries(scores: Floats, more_squares: Floats) -> Floats:
+def summaries(scores: Floats, more_squares: Floats | float) -> Floats:
     """The (estimate, precision, n) of each row. NaN is no score."""
     scores = np.ascontiguousarray(scores.T)  # numpy is slow along short rows
     has = scores == scores
@@ -224,7 +224,7 @@ class _Fold:
         values = rows["values"]
         more_squares = np.add.reduceat(np.where(values[:, :, 2] == AVERAGED, values[:, :, 1], 0), starts)
         for column in range(self._scores.shape[2]):
-            own["values"][:, column] = _summaries(self._scores[:, :, column], more_squares[:, column])
+            own["values"][:, column] = summaries(self._scores[:, :, column], more_squares[:, column])
         first = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
         own["shard"], own["unscored"] = self._shards, self._sizes - own["values"][:, first, 2]
         own["attempt"] = np.minimum.reduceat(rows["attempt"] & (CONFLICTING - 1), starts)

@@ -1,20 +1,26 @@
 """Stored reports as the estimator takes them: each with its worker's own key, and its provenance apart."""
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
 
-from clippool.model.draws import Stage
+from clippool.model.causes import Cause
+from clippool.model.draws import Runner, Stage
 from clippool.model.provenance import Provenance, Source, source_key, worker_of
 from clippool.model.rows import Rows
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
-from clippool.pooling.draws import Provenances, column_of
-from clippool.protocol.reports.drawn_cells import source_of
+from clippool.pooling.provenances import Provenances, column_of
+from clippool.protocol.reports.drawn import AT_CLOSE, drawn_of
+from clippool.protocol.reports.drawn_cells import as_cells, source_of
+from clippool.protocol.reports.drawn_fold import DrawnFold
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
-from clippool.protocol.reports.reruns import Failed, with_reruns
+from clippool.protocol.reports.reruns import Failed, have_failed, with_reruns
+from clippool.protocol.reports.singles import partial_shards
 from clippool.protocol.reports.values import Reports
 
 
@@ -24,9 +30,55 @@ class ForPooling(NamedTuple):
     provenance: Provenances | None  # None if no row says anything of its draws
 
 
-def for_pooling(spec: Spec, reports: Reports, failed: Failed = None) -> ForPooling:
-    """`failed` is the job's `reruns.failed_before`."""
-    reports = with_reruns(spec, folded(spec, reports), failed)
+class Folds:
+    """A job's report for each shard. Draws are folded straight into columns, unless it also has cells."""
+
+    def __init__(
+        self, spec: Spec, stored: Reports, open_as: Cause = AT_CLOSE, *, only_complete: bool = False
+    ) -> None:
+        self._spec, self._stored, self._drawn = spec, stored, None
+        if stored.is_empty:
+            self._reports = Reports(metrics=len(spec.metric_names) or 1)
+        elif not stored.rows:
+            self._drawn = DrawnFold(spec, stored.draws, open_as, only_complete)
+            self._reports = Reports(self._drawn.rows.tobytes(), {}, stored.draws.metrics)
+        else:
+            self._reports = folded(spec, as_cells(spec, stored, open_as), only_complete=only_complete)
+
+    @property
+    def figures(self) -> Reports:
+        """The reports, whose sources may be left out."""
+        return self._reports
+
+    @cached_property
+    def partial(self) -> ShardSet:
+        return self._drawn.partial if self._drawn else partial_shards(self._spec, self._stored)
+
+    def runners(self) -> list[Runner]:
+        """Those whose draws count."""
+        if self._drawn:
+            return self._drawn.runners
+        keys = (draws := self._stored.draws).array["runner"].take(drawn_of(draws.array).counted)
+        return list(map(draws.runners.__getitem__, distinct(keys).tolist()))
+
+    def worker_keys(self) -> bytes:
+        return self._drawn.worker_keys() if self._drawn else worker_keys(self._reports)
+
+    def for_pooling(self, failed: Failed) -> ForPooling:
+        """`failed` is the job's `reruns.failed_before`."""
+        if not (drawn := self._drawn):
+            return _apart(with_reruns(self._spec, self._reports, failed))
+        has_failed = have_failed(failed, self._spec.shards) if failed and not self._spec.seeded else None
+        return ForPooling(drawn.rows, drawn.name_of, drawn.provenances(has_failed))
+
+
+def for_pooling(
+    spec: Spec, reports: Reports, failed: Failed = None, *, only_complete: bool = False
+) -> ForPooling:
+    return Folds(spec, reports, only_complete=only_complete).for_pooling(failed)
+
+
+def _apart(reports: Reports) -> ForPooling:
     rows, sources = reports.array, reports.names
     if _are_plain(sources.values()):
         return ForPooling(rows, lambda key: worker_of(sources[key]), None)
@@ -42,9 +94,9 @@ def for_pooling(spec: Spec, reports: Reports, failed: Failed = None) -> ForPooli
         places = keys.searchsorted(rows["worker"])
         at = (keys.take(places, mode="clip") == rows["worker"]).nonzero()[0]
         rows["worker"][at] = np.array([key_by_name[source.worker] for source in own], np.uint64)[places[at]]
-        if (told := column_of(own)) is not None:
-            provenance = np.empty(len(rows), object)
-            provenance[at] = told[places[at]]
+        told = np.empty(len(rows), object)
+        told[at] = np.fromiter(own, object, len(own))[places[at]]
+        provenance = column_of(told.tolist())
     return ForPooling(rows, lambda key: names[key] if key in names else worker_of(sources[key]), provenance)
 
 

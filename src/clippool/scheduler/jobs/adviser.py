@@ -10,7 +10,7 @@ from clippool.model.folding import Folded
 from clippool.model.provenance import Provenance, Source
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
-from clippool.pooling.draws import column_of
+from clippool.pooling.provenances import column_of
 from clippool.stopping import ROW_COLUMNS, Advice, Rule, Scores, waiting
 
 # The pause between two calls of the stopping rule, which blocks the event loop while it pools.

@@ -1,0 +1,162 @@
+"""Folds a job's draws into the estimator's columns, with no object for a rollout, a lost draw or a shard.
+
+The figures are those that `fold.folded` gives for the same rollouts in cells.
+"""
+
+import math
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.causes import Cause
+from clippool.model.draws import Draws, Runner
+from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.model.rows import Rows
+from clippool.model.shardset import ShardSet
+from clippool.model.spans import Ints
+from clippool.model.spec import Spec, key_of
+from clippool.pooling.provenances import LOST, NOBODY, Provenances, Ragged
+from clippool.protocol.reports.drawn import LostRows, drawn_of
+from clippool.protocol.reports.fold import summaries
+from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.singles import Flags
+from clippool.protocol.reports.values import row_dtype
+
+REMEMBERED_RUNNERS = 32_768  # one fleet's runners recur from job to job, and hashing them is slow
+ROLLOUTS_AT_ONCE = 2**15  # so that the arrays fit the cache
+
+
+@lru_cache(REMEMBERED_RUNNERS)
+def _keys_of(runner: Runner) -> bytes:
+    """Those of its name, and of its name within its team."""
+    keys = key_of(runner.name) if runner.name else 0, Runner(runner.name, runner.team).key
+    return np.array(keys, np.uint64).tobytes()
+
+
+class Fleet:
+    """Numbers a job's runners. Those of one name and team are one worker."""
+
+    def __init__(self, runners: Mapping[int, Runner]) -> None:
+        self.runners, self._keys = list(runners.values()), np.fromiter(runners, np.uint64, len(runners))
+        keys = np.frombuffer(b"".join(map(_keys_of, self.runners)), np.uint64)
+        self.name_keys, self.worker_keys = keys.reshape(-1, 2).T.copy()
+
+    def numbers(self, keys: NDArray[np.uint64]) -> Ints:
+        """Keys are hashes, so their low bits find most of them in a table."""
+        mask = 2 ** (len(self._keys).bit_length() + 4) - 1
+        table = np.zeros(mask + 1, np.int32)
+        table[self._keys.view(np.intp) & mask] = np.arange(len(self._keys))
+        found: Ints = table.take(keys.view(np.intp) & mask).astype(np.intp)
+        if len(missed := (self._keys.take(found) != keys).nonzero()[0]):
+            order = self._keys.argsort()
+            found[missed] = order.take(self._keys.take(order).searchsorted(keys.take(missed)), mode="clip")
+            if (self._keys.take(found.take(missed)) != keys.take(missed)).any():
+                raise KeyError("a draw's runner is not listed")
+        return found
+
+
+class DrawnFold:
+    """A report for each shard that has a score. Its matrices are by report and rollout."""
+
+    def __init__(self, spec: Spec, draws: Draws, open_as: Cause, only_complete: bool = False) -> None:
+        self._spec, self._size, rows = spec, spec.most_rollouts or 1, draws.array
+        self._fleet, (counted, lost) = Fleet(draws.runners), drawn_of(rows, open_as)
+        numbers = rows["rollout"].take(counted).astype(np.intp)
+        sizes = np.diff(numbers.searchsorted(np.arange(spec.shards + 1) * self._size))
+        self.partial = ShardSet.of_sorted(((sizes > 0) & (sizes < self._size)).nonzero()[0])
+        ran = self._fleet.numbers(rows["runner"].take(counted))
+        self.runners = [self._fleet.runners[at] for at in np.bincount(ran).nonzero()[0].tolist()]
+
+        scores = draws.score_matrix.take(counted, axis=0)
+        counts = sizes >= (self._size if only_complete else 1)
+        if np.isnan(scores).any():
+            has_score = ~np.isnan(scores).all(axis=1)
+            counts &= np.bincount(numbers // self._size, has_score, spec.shards) > 0
+        if sizes[~counts].any():
+            kept = counts.repeat(sizes).nonzero()[0]
+            counted, numbers, ran, scores = counted[kept], numbers[kept], ran[kept], scores[kept]
+        self._shards, sizes = counts.nonzero()[0], sizes[counts]
+        self._report = counts.cumsum() * counts - 1  # by shard
+        starts = sizes.cumsum() - sizes
+
+        def spread(values: NDArray[Any], blank: float) -> NDArray[Any]:
+            shape = len(sizes), self._size, *values.shape[1:]
+            if len(values) == len(sizes) * self._size:
+                return values.reshape(shape)
+            found = np.full(shape, blank, values.dtype)
+            found[self._report.take(numbers // self._size), numbers % self._size] = values
+            return found
+
+        self._scores, self._seconds = (
+            spread(scores + 0.0, np.nan),
+            spread(rows["seconds"].take(counted), np.nan),
+        )
+        self._lost = lost.only(counts.take(lost.rollout // self._size))
+        self._losers = self._fleet.numbers(rows["runner"].take(self._lost.place))
+        charged = self._charged(numbers.take(starts), ran.take(starts))
+        workers = self._fleet.worker_keys
+        is_helped = workers.take(ran) != workers.take(charged).repeat(sizes)
+        self._helpers = spread((ran + 1) * is_helped - 1, NOBODY)
+        self._is_shared = np.logical_or.reduceat(is_helped, starts)
+        self.rows = self._figures(draws.metrics)
+        self.rows["worker"] = self._fleet.name_keys.take(charged)
+
+    def _charged(self, lowest: Ints, ran_lowest: Ints) -> Ints:
+        """The runner that was dealt each report's lowest rollout, even if it lost that through no fault."""
+        lost, report = self._lost, self._report.take(self._lost.rollout // self._size)
+        is_censored = (lost.cause == int(Cause.PREEMPTED)) | (lost.cause == int(Cause.SLOW_WORKER))
+        at = (is_censored & (lost.rollout == lowest.take(report))).nonzero()[0]
+        at = at[np.diff(report[at], prepend=-1) != 0]
+        ran_lowest[report[at]] = self._losers[at]
+        return ran_lowest
+
+    def _figures(self, metrics: int) -> Rows:
+        spec, rows = self._spec, np.zeros(len(self._shards), row_dtype(metrics))
+        step = max(ROLLOUTS_AT_ONCE // self._size, 1)
+        for start in range(0, len(rows), step):
+            for column in range(metrics):
+                scores = self._scores[start : start + step, :, column]
+                rows["values"][start : start + step, column] = summaries(scores, 0.0)
+        first = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
+        rows["shard"], rows["unscored"] = self._shards, self._size - rows["values"][:, first, 2]
+        return rows
+
+    def name_of(self, key: int) -> str:
+        return self._fleet.runners[int((self._fleet.name_keys == np.uint64(key)).argmax())].name
+
+    def worker_keys(self) -> bytes:
+        """As `sources.worker_keys`."""
+        is_used = np.zeros(len(self._fleet.runners) + 1, bool)
+        is_used[self._helpers] = True
+        return distinct(np.append(self._fleet.name_keys[is_used[:-1]], self.rows["worker"])).tobytes()
+
+    def provenances(self, has_failed: Flags | None) -> Provenances | None:
+        """The reports of the shards that have failed, unseen by these draws, are reruns."""
+        lost = self._listed(self._lost)
+        is_timed = (
+            ~np.isnan(self._seconds).all(axis=1) if np.isnan(self._seconds).any() else self._shards >= 0
+        )
+        is_listed = is_timed | self._is_shared | (lost.sizes > 0)
+        if has_failed is not None and (is_rerun := has_failed.take(self._shards)).any():
+            retried = np.array((EVERY_ROLLOUT, 0, NOBODY, Cause.RETRIED, False, 0), LOST)
+            firsts = (lost.sizes.cumsum() - lost.sizes)[is_rerun]
+            lost = Ragged(lost.sizes + is_rerun, np.insert(lost.values, firsts, retried))
+        if not (is_listed.any() or len(lost.values)):
+            return None
+        helpers, names = _ragged(self._helpers, self._is_shared), [one.name for one in self._fleet.runners]
+        columns = _ragged(self._scores, is_listed), _ragged(self._seconds, is_timed), helpers, helpers, lost
+        return Provenances(names, self._fleet.name_keys, *columns)
+
+    def _listed(self, lost: LostRows) -> Ragged:
+        found, (shards, rollouts) = np.zeros(len(lost.place), LOST), np.divmod(lost.rollout, self._size)
+        found["rollout"], found["age_s"], found["lost_by"] = rollouts, lost.age_s, self._losers
+        found["cause"], found["cut_short"], found["suspect"] = lost.cause, lost.cut_short, lost.suspect
+        return Ragged(np.bincount(self._report.take(shards), minlength=len(self._shards)), found)
+
+
+def _ragged(matrix: NDArray[Any], are_given: Flags) -> Ragged:
+    given = matrix if are_given.all() else matrix[are_given]
+    return Ragged(are_given * math.prod(matrix.shape[1:]), given.ravel())
