@@ -104,7 +104,9 @@ def _sources_of(scores: Rows) -> tuple[Keys, Ints]:
     _, likeness, marks = scores["values"][:, 0].T
     if not likeness.any():
         return np.unique(scores["worker"], return_inverse=True)
-    alike = np.where((likeness != 0) & (marks != AVERAGED), likeness.view(np.uint64), scores["worker"])
+    alike = np.where(
+        (likeness != 0) & (likeness < 2) & (marks != AVERAGED), likeness.view(np.uint64), scores["worker"]
+    )
     kinds, places = np.unique(alike, return_inverse=True)
     keys = np.zeros(len(kinds), np.uint64)
     np.maximum.at(keys, places, scores["worker"])
