@@ -117,7 +117,10 @@ class Written(Message, tag=141):
 
 
 class Claim(Message, tag=142):
-    """Fences and reads jobs. A replica promises only an epoch above its last. Answered by `Claimed`."""
+    """Fences and reads jobs. A replica promises only an epoch above its last. Answered by `Claimed`.
+
+    It is logged with the epochs that were promised.
+    """
 
     version: int
     epochs: dict[int, int]  # by key
@@ -182,6 +185,8 @@ class Prepare(Message, tag=5):
     hints: bytes = b""  # hashes of blocks of those shards. Also send the blocks that differ
     rulings: bytes = b""  # for a job with a task: the digest of the proposer's rulings on workers
     insists: bool = False  # on `submitted`, past any `Fenced`
+    draw_sums: bytes = b""  # of the proposer's draws. The answer has those that differ
+    draws_from: int = 0  # the proposer has had the receiver's draws of the rollouts before this one
 
 
 class Promise(Message, tag=6):
@@ -196,6 +201,10 @@ class Promise(Message, tag=6):
     overlap: Overlap | None = None
     rulings: list[Ruling] = []  # if they differ from the proposer's
     heard_ns: int = 0  # see `fences`
+    draws: Draws | None = None
+    draws_next: int = 0  # if not 0, it has more from this rollout on, and the promise does not count yet
+    draw_sums: bytes = b""
+    ages: bytes = b""  # as AGE, of its open draws
 
 
 class Accept(Message, tag=7):
@@ -209,6 +218,7 @@ class Accept(Message, tag=7):
     reports: Reports | None = None
     checksum: bytes = b""  # of the same reports as that digest, which saves computing it
     packed: list[bytes] = []  # in place of `reports`, as in `Proposal`
+    ages: bytes = b""  # as AGE: those of the open draws in a result's reports, which no table has
 
 
 class Accepted(Message, tag=8):
@@ -399,6 +409,7 @@ class Copy(Message, tag=20):
     epoch: int = 0  # as in `Decide`
     # With the register: `Outranked.workers`, as uint64. An earlier release ignores it.
     outranked_workers: bytes = b""
+    promised: int = 0  # the epoch of the job's latest leader
 
 
 class Fingerprints(Message, tag=21):
@@ -438,6 +449,7 @@ class Pull(Message, tag=23):
 
     jobs: list[tuple[int, int, bytes]]
     hints: dict[int, bytes] = {}  # by key, as in `Prepare`
+    draw_sums: dict[int, bytes] = {}  # likewise
 
 
 class Recover(Message, tag=24):
@@ -449,6 +461,7 @@ class Recover(Message, tag=24):
     start: int = 0  # the first shard wanted of the job with the very next key
     have: dict[int, bytes] = {}  # by key, a bitmap of the shards to leave out
     last: int | None = None  # the last key that `have` covers
+    draw_sums: dict[int, bytes] = {}  # by key, as in `Prepare`
 
 
 class Donation(Message, tag=25):
@@ -571,7 +584,7 @@ class Checkpoint(Message, tag=34):
 
 Record = (
     Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
-    | WithBlob | Piece | Withdraw | Thinned
+    | WithBlob | Piece | Withdraw | Thinned | Write | Claim
 )  # fmt: skip
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy

@@ -15,6 +15,9 @@ from clippool.protocol.consensus.proposer import Proposer
 from clippool.protocol.consensus.refused_ids import RefusedIds
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.rounds import Round
+from clippool.protocol.draws.answers import on_claim, on_get_draws
+from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.draws.intake import refusal, take_write
 from clippool.protocol.ingest.intake import take_frames
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.looks import Ordering, Reading
@@ -25,11 +28,14 @@ from clippool.protocol.messages import (
     Ack,
     AddNote,
     Append,
+    Claim,
+    Claimed,
     Coming,
     Copy,
     Decide,
     Fenced,
     Fingerprints,
+    GetDraws,
     Message,
     Nothing,
     Prepare,
@@ -40,6 +46,7 @@ from clippool.protocol.messages import (
     Reject,
     Vote,
     Working,
+    Write,
     encode,
 )
 from clippool.protocol.reports.values import Closed, Decision
@@ -56,6 +63,7 @@ from clippool.reducer.tasks import Tasks, resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20  # past this, a replica takes no reports, and the others carry on
 MIN_TIMER_S = 0.001
+CLAIMED_AT_ONCE = 50  # jobs. A new leader claims thousands, and other work goes on meanwhile
 
 MAX_FETCH_PAUSE_S = 10
 
@@ -113,6 +121,8 @@ class Driver:
 
         steps: dict[type, Callable[[str, Any, Reply, float], None]] = {
             AddNote: answer(replica.on_note),
+            Write: answer(self._take_write),
+            GetDraws: answer(partial(on_get_draws, replica)),
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
@@ -132,7 +142,23 @@ class Driver:
         self._peers.handle(Accept, partial(self._step_with_value, vote(replica.on_accept)))
         self._peers.handle(Decide, partial(self._step_with_value, hear(self._on_decide)))
         self._peers.handle(Append, self._on_append)
+        self._peers.answer(Claim, self._on_claim)
         self._peers.handle(ReadJob, partial(self._on_read_job, answer(replica.on_read_job)))
+
+    def _take_write(self, write: Write, now: float) -> Message:
+        if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
+            return refusal(write, Outcome.RETRY)
+        return take_write(self.replica, write, now)
+
+    async def _on_claim(self, _sender: str, claim: Claim) -> Claimed:
+        claimed, epochs = Claimed({}), list(claim.epochs.items())
+        for start in range(0, len(epochs), CLAIMED_AT_ONCE):
+            if start:
+                await asyncio.sleep(0)
+            some = Claim(claim.version, dict(epochs[start : start + CLAIMED_AT_ONCE]))
+            claimed.jobs |= on_claim(self.replica, some, self._now()).jobs
+        await self.durable()
+        return claimed
 
     def _on_read_job(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, read: ReadJob, reply: Reply
@@ -181,6 +207,8 @@ class Driver:
     ) -> None:
         """A result names its reports by digest, so wait until the table's own digest is ready."""
         if isinstance(message.value, Closed):
+            if isinstance(message, Accept) and (job := self.replica.state.jobs.get(message.key)):
+                job.take_ages_of(message)
             self._snapshots.when_ready(message.key, partial(self._step, step, sender, message, reply))
         elif isinstance(message, Decide):
             self._step_to_open(step, sender, message, reply)

@@ -398,7 +398,9 @@ class Proposer:
 
 
 def _weight(job: JobReplica) -> int:
-    return costs.weight(job.spec, job.table.count, job.table.count * job.table.row_bytes())
+    """As `costs.weight_of` its snapshot."""
+    table, drawn = job.table, min(job.table.draws.count, job.spec.shards)
+    return costs.weight(job.spec, table.count, table.count * table.row_bytes()) + drawn
 
 
 def _is_light(job: JobReplica) -> bool:
@@ -412,8 +414,8 @@ def _stall_s(job: JobReplica) -> float:
 
 def _timeout_s(job: JobReplica, replica: Replica, queue_s: float) -> float:
     """How long to wait for a peer. It grows with its queue, so that a busy one is not taken for dead."""
-    size_s = max(job.spec.shards, job.table.count) * TRANSFER_S_PER_SHARD if job.entry else 0
-    return TAKEOVER_S + size_s + _stall_s(job) + 3 * queue_s
+    rows = max(job.spec.shards, job.table.count + job.table.draws.count) if job.entry else 0
+    return TAKEOVER_S + rows * TRANSFER_S_PER_SHARD + _stall_s(job) + 3 * queue_s
 
 
 def _doubled(wait_s: float, times: int) -> float:

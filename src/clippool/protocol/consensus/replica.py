@@ -38,12 +38,13 @@ from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Pla
 from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows
-from clippool.protocol.reports.tables import NEVER, WHOLE
+from clippool.protocol.reports.tables import NEVER, Table, merged, reports_of, with_draws
 from clippool.protocol.reports.uncounted import uncounted
 from clippool.protocol.reports.values import Closed, Decision, Entry, Reports, Unreadable
 
 SCANNED_SLICES = 16  # of a table, in one look for its short reports
 READ_SLICES = 4  # of bulky sources in one answer about rollouts. One whole report may take two
+PROMISED_SLICES = 4  # of draws in one promise
 
 
 @dataclass
@@ -210,7 +211,7 @@ class Replica:
     def _promise(self, prepare: Prepare, now: float) -> Promise:
         job = self.state.job(prepare.key, now)
         self.state.promise(job, prepare, now)
-        self.out.records.append(prepare)
+        self.out.records.append(replace(prepare, draw_sums=b"") if prepare.draw_sums else prepare)
         self.touch(job)
         register, names = job.register, self.state.names
         promise = Promise(job.key, job.step, prepare.ballot, register.accepted_in, register.accepted)
@@ -219,6 +220,8 @@ class Replica:
                 have = agreeing(job.table, prepare.have, prepare.hints)
                 promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.cells))
                 promise.overlap = overlap(job.table, have)
+            if job.table.draws.count:
+                _add_draws(promise, job.table, prepare)
             promise.note = job.note()
             promise.rulings = self.rulings.unless_same(prepare.rulings) if job.spec.task else []
             promise.end_in_s = max(job.arrivals().inferred_end_at() - now, 0) if job.infers_end else 0
@@ -229,6 +232,7 @@ class Replica:
 
     def _accept(self, accept: Accept, now: float) -> Message:
         known = self.state.jobs.get(accept.key) or JobReplica(accept.key, now)
+        known.take_ages_of(accept)
         if known.entry and isinstance(accept.value, Closed) and known.table.still_has(accept.checksum):
             known.table.snapshot(self.state.names, accept.value.digest)
         if not (proposal := self.state.proposal_in(known, accept)):
@@ -344,31 +348,54 @@ class Replica:
                 state.knows_workers = was_voided or table.has_heard_from(named)
             if look.detail in ("progress", "reports"):
                 is_whole = look.detail == "reports" and look.shard is None and not look.rollouts
-                state.seen = to_bitmap(table.seen())
+                state.seen = to_bitmap(table.seen_or_drawn())
                 state.note = job.note(look.shard, with_checkpoints=is_whole)
                 state.job_error = job.job_errors.describe()
             if look.rollouts:
                 first, end = look.rollouts
                 if look.start is not None and (cut := self._fitting_end(job, first, end)) < end:
                     state.next = end = cut
-                state.reports = table.copy_parts(self.state.names, table.layout.parts(first, end))
+                state.reports = self._rollouts_of(table, table.layout.parts(first, end))
             elif look.shard is not None:
-                state.reports = table.copy_parts(self.state.names, table.layout.parts_of_shard(look.shard))
+                state.reports = self._rollouts_of(table, table.layout.parts_of_shard(look.shard))
             elif look.detail not in ("entry", "count"):
-                row_bytes, part, end = table.tables.dtype.itemsize, WHOLE, table.cells
-                if not look.detail.endswith(("progress", "short")):
-                    wanted = table.seen()
-                else:
-                    if look.start is not None:
-                        end = min(look.start + max(SCANNED_SLICES * values.SLICE_BYTES // row_bytes, 1), end)
-                    wanted = table.short(slice(look.start, end))
-                if look.start is not None:
-                    state.next = next_slice(wanted, look.start, table.row_bytes()) or end % table.cells
-                    part = slice(look.start, state.next or None)
-                state.reports = table.copy(self.state.names, wanted, part)
+                read = self._short_from if look.detail.endswith(("progress", "short")) else self._all_from
+                state.reports, state.next = read(table, look.start)
             return state
 
         return self._ask(look.key, look.version, describe)
+
+    def _rollouts_of(self, table: Table, parts: list[range]) -> Reports:
+        """`parts` are as a `Layout` gives them."""
+        reports = table.copy_parts(self.state.names, parts)
+        if not table.draws.count:
+            return reports
+        return with_draws(reports, table.draws.shown(table.drawn_in(slice(parts[1].start, parts[1].stop))))
+
+    def _all_from(self, table: Table, start: int | None) -> tuple[Reports, int]:
+        """One slice and the start of the next, or everything if there is no `start`."""
+        wanted, end = table.seen(), 0
+        if start is not None:
+            end = table.cut_for_draws(start, next_slice(wanted, start, table.row_bytes()))
+        reports = table.copy(self.state.names, wanted, part := slice(start, end or None))
+        return with_draws(
+            reports, table.draws.shown(table.drawn_in(part))
+        ) if table.draws.count else reports, end
+
+    def _short_from(self, table: Table, start: int | None) -> tuple[Reports, int]:
+        """Likewise, of the rows that lack some score. Draws come as bare single rollouts."""
+        end, scanned = table.cells, max(SCANNED_SLICES * values.SLICE_BYTES // table.tables.dtype.itemsize, 1)
+        if start is not None:
+            end = min(start + scanned, end)
+        wanted, drawn = table.short(slice(start, end)), table.short_drawn(slice(start, end))
+        wanted[drawn["shard"]] = True
+        if start is not None:
+            end = next_slice(wanted, start, table.row_bytes()) or end
+        reports = table.copy(self.state.names, wanted, slice(start, end))
+        if len(drawn := drawn[drawn["shard"] < end]):
+            bare = reports_of(drawn, self.state.names, bytes(8 * len(drawn)))
+            reports = merged([reports, bare]) or bare
+        return reports, end % table.cells
 
     def _fitting_end(self, job: JobReplica, first: int, end: int) -> int:
         """Of the rollouts from `first` on whose bulky sources fit one answer."""
@@ -379,11 +406,25 @@ class Replica:
             return sum(self.state.names.bulky.get(key, 0) for key in keys)
 
         most_bytes = READ_SLICES * values.SLICE_BYTES
+        if job.table.draws.count:
+            end = min([end, *job.table.draws.cuts(first=first, slices=READ_SLICES)])
         while (
             job.bulk.size_bytes > most_bytes and end - first > 1 and (size := bulk_before(end)) > most_bytes
         ):
             end = first + max((end - first) * most_bytes // size * 3 // 4, 1)
         return end
+
+
+def _add_draws(promise: Promise, table: Table, prepare: Prepare) -> None:
+    """The first few slices of those that the proposer may lack. If the two agree, there are none."""
+    draws, theirs, first = table.draws, prepare.draw_sums, prepare.draws_from
+    promise.draw_sums = draws.sums()
+    if theirs != promise.draw_sums:
+        promise.draws_next = min(draws.cuts(theirs, first, PROMISED_SLICES), default=0)
+        if len(numbers := draws.lacked_by(theirs, first, promise.draws_next or None)):
+            promise.draws = draws.take(numbers)
+    if not promise.draws_next:
+        promise.ages = draws.ages()
 
 
 def next_slice(wanted: NDArray[np.bool_], start: int, row_bytes: int) -> int:

@@ -19,11 +19,13 @@ from clippool.protocol.job.verdicts import owed_a_redo
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.table import ages_in
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
 from clippool.protocol.timing import TAKEOVER_S
 
 MAX_END_GAP_S = 0.2  # replicas agree on an inferred end if their times are this close
+MAX_FILLED_SLICES = 16  # of draws. A replica that lacks more fetches the proposal's, a piece at a time
 
 
 class Phase(Enum):
@@ -156,14 +158,20 @@ class Round:
         prepare = Prepare(
             replica.map.version, job.key, job.step, self.ballot, self._checksum, submitted, self._have
         )
-        prepare.insists = insists
+        prepare.insists, prepare.draw_sums = insists, job.table.draws.sums() if job.entry else b""
         prepare.rulings = replica.rulings.digest if job.entry and job.spec.task else b""
         self._ask_all(prepare, submitted, now)
 
     def pool_ahead(self) -> None:
         """Start pooling before the promises arrive, since they seldom add any reports."""
-        if self._reason in ("all_shards", "map_ended") and self.job.table.has_quick_snapshot:
+        if self._reason in ("all_shards", "map_ended") and self._has_quick_snapshot():
             self._pool(self._reason)
+
+    def _has_quick_snapshot(self) -> bool:
+        """With the ages that it knows by now."""
+        if (table := self.job.table).draws.count:
+            table.seal_ages(table.draws.ages())
+        return table.has_quick_snapshot
 
     def on_promise(self, sender: str, promise: Promise, now: float) -> None:
         job = self.job
@@ -173,6 +181,8 @@ class Round:
         self._vote(now)
         if job.entry and sender != self._replica.name:
             self._replica.rulings.merge(promise.rulings)
+            if not self._has_draws_of(sender, promise, now):
+                return
             if promise.overlap and not holds(job.table, promise.overlap):
                 self._ask_for_differences(sender, promise.overlap.shards)
                 return
@@ -189,12 +199,30 @@ class Round:
         if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum:
             self._choose(now)
 
+    def _has_draws_of(self, sender: str, promise: Promise, now: float) -> bool:
+        """Merge those of its promise, and ask for the next if it has more."""
+        job, request = self.job, self._request
+        if promise.draws:
+            reports = Reports(metrics=promise.draws.metrics, draws=promise.draws)
+            self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, Note(), 0), now)
+        job.table.draws.merge_ages(promise.ages)
+        if promise.draws_next and isinstance(request, Prepare):
+            self.asked_at = now
+            more = replace(request, draw_sums=job.table.draws.sums(), draws_from=promise.draws_next)
+            self._out.messages.append((sender, more))
+        return not promise.draws_next
+
+    def _prepare_again(self) -> Prepare:
+        """For more reports, from a replica all of whose draws it has had."""
+        job, version = self.job, self._replica.map.version
+        return Prepare(version, job.key, job.step, self.ballot, draws_from=job.table.draws.rollouts)
+
     def _ask_for_stamps(self) -> None:
         """Drop each promise that left out a report which another disputes, and ask for that report.
 
         It is like this replica's own, but may have an earlier stamp, with which it would beat the rival.
         """
-        job, shards = self.job, self.job.table.cells
+        shards = self.job.table.cells
         have, disputed = from_bitmap(self._have, shards), np.zeros(shards, bool)
         for reports in (one.reports for one in self._promises.values() if one.reports):
             disputed[reports.array["shard"]] = True
@@ -204,7 +232,7 @@ class Round:
             if name != self._replica.name and (left_out & disputed).any():
                 del self._promises[name]
                 self.answered.remove(name)
-                prepare = Prepare(self._replica.map.version, job.key, job.step, self.ballot)
+                prepare = self._prepare_again()
                 prepare.have = to_bitmap(left_out & ~disputed)
                 self._out.messages.append((name, prepare))
 
@@ -219,8 +247,7 @@ class Round:
             self._holders[name] = self._prepared_holders
 
     def _ask_for_differences(self, name: str, shared: bytes) -> None:
-        job = self.job
-        prepare = Prepare(self._replica.map.version, job.key, job.step, self.ballot)
+        job, prepare = self.job, self._prepare_again()
         if name not in self._hinted:
             self._hinted.add(name)
             prepare.have, prepare.hints = shared, hints(job.table, from_bitmap(shared, job.table.cells))
@@ -297,7 +324,7 @@ class Round:
                 self.next_not_before = now + min(end_in_s, TAKEOVER_S)
                 job.put_off_inference(end_in_s, now)
             self._lift_seal(now)
-        elif job.table.has_quick_snapshot:
+        elif self._has_quick_snapshot():
             self.phase = Phase.POOLING
             self._pool(cause)
             for name, promise in self._promises.items():
@@ -329,9 +356,17 @@ class Round:
         """Send what that replica lacks now, so that it can accept the result by its digest alone."""
         job = self.job
         have = self._have if not promise.reports else promise.overlap.shards if promise.overlap else b""
-        if name == self._replica.name or (not promise.reports and job.table.edit == self._prepared_edit):
+        if name == self._replica.name:
             return False
-        for part in (more := lacked(job.table, self._names, have, promise.reports)):
+        draws, more = job.table.draws, []
+        if promise.reports or job.table.edit != self._prepared_edit:
+            more = lacked(job.table, self._names, have, promise.reports)
+        if draws.sums() != promise.draw_sums and not draws.cuts(promise.draw_sums, slices=MAX_FILLED_SLICES):
+            more += [
+                Reports(metrics=draws.metrics, draws=draws.take(one))
+                for one in draws.slices(promise.draw_sums)
+            ]
+        for part in more:
             self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], part, Note(), 0)))
         return bool(more)
 
@@ -348,8 +383,9 @@ class Round:
             if self._sealed.cause == "cancelled":
                 outdated |= owed_a_redo(self.job, self._replica.rulings)
             closed = replace(closed, fence_ns=fence_ns, outdated=outdated)
-            is_unchanged = self.job.table.edit == self._prepared_edit
-            self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
+            table = self.job.table
+            checksum = self._checksum + table.draws.checksum if table.edit == self._prepared_edit else b""
+            self.propose(Proposal(closed, self._sealed.reports), now, checksum)
 
     # Accepting
 
@@ -366,7 +402,8 @@ class Round:
         # A job from a backup may have no reports to go with its digest. Replicas must not wait for them.
         sent = reports if with_reports and (not reports.is_empty or isinstance(value, Closed)) else None
         version, packed = self._replica.map.version, self._proposal.packed if with_reports else []
-        return Accept(version, self.job.key, self.step, self.ballot, value, sent, checksum, packed)
+        ages = ages_in(reports.draws.array) if reports.draws.rows and isinstance(value, Closed) else b""
+        return Accept(version, self.job.key, self.step, self.ballot, value, sent, checksum, packed, ages)
 
     def on_accepted(self, sender: str, now: float) -> None:
         if self.phase is Phase.ACCEPTING:

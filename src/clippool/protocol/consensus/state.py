@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.coverage import required_column
@@ -26,6 +27,7 @@ from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.tables import WHOLE, Table, Tables, gate_dtype
@@ -123,7 +125,7 @@ class State:
     def __init__(self, lookup: Callable[[int], Closed | None]) -> None:
         self.jobs: dict[int, JobReplica] = {}
         self.tables: dict[int, Tables] = {}  # by their number of metrics
-        self.names, self.disturbance = Names(), Disturbance()
+        self.names, self.runners, self.disturbance = Names(), Runners(), Disturbance()
         self.doubts, self.rulings = Doubts(), Rulings()
         self.amendments = Amendments()
         self.unarchived: dict[int, Unarchived] = {}
@@ -200,6 +202,11 @@ class State:
         ):
             jobs = map(self.jobs.get, list(self.jobs))
             yield from self.names.prune(job.table.workers() for job in jobs if job and job.entry)
+        yield from self.runners.prune(self._runner_keys())
+
+    def _runner_keys(self) -> Iterator[NDArray[np.uint64]]:
+        for table in [one for tables in self.tables.values() for one in tables.by_handle.values()]:
+            yield from table.draws.runner_keys() if table.draws.count else ()
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
         if not job.entry and not job.is_sealed:
@@ -215,6 +222,7 @@ class State:
             return Proposal(value, packed=accept.packed)
         if accept.reports is not None or isinstance(value, RedoDecision) or value.digest == NO_REPORTS:
             return Proposal(value, accept.reports or Reports())
+        job.take_ages_of(accept)
         reports = self._reports_for(job, value.digest)
         return Proposal(value, reports) if reports else None
 
@@ -262,7 +270,7 @@ class State:
             ):  # perhaps copied since its erasure
                 self.amendments.unerased.add(job.key)
             if job.entry:
-                self._closed_work += work_of(job.spec, job.table.count)
+                self._closed_work += work_of(job.spec, job.table.count + job.table.draws.count)
             may_get_more = job.entry and job.table.extent.complete < job.spec.shards
             self.drop(job)
             self._cache(job.key, value)
@@ -271,7 +279,9 @@ class State:
 
     def _tables_for(self, spec: Spec) -> Tables:
         metrics = len(spec.metrics or ()) or 1
-        return self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics, self.names))
+        return self.tables.get(metrics) or self.tables.setdefault(
+            metrics, Tables(metrics, self.names, self.runners)
+        )
 
     def has_room_for(self, spec: Spec) -> bool:
         """Map the memory for a job's table before the job is accepted, while it can still be refused."""
@@ -304,6 +314,7 @@ class State:
                 spec.planned_rollouts,
                 Layout.of(spec).per_shard,
             )
+            table.tables.draw_gates.nonce[table.handle] = entry.nonce
             filling = self._fillings[job.key] = Filling(entry, table, named.slices() if named else iter(()))
         return filling
 
@@ -438,7 +449,8 @@ class State:
     def weigh(self, job: JobReplica) -> None:
         """Count the memory that an open job takes now, if that is more than it was admitted with."""
         if entry := job.entry:
-            table, cells, job.weighed_count = job.table, cells_of(entry.stored), job.table.count
+            table, cells = job.table, cells_of(entry.stored)
+            job.weighed_count = table.count + table.draws.count
             extra_bytes = table.row_bytes() - table.tables.dtype.itemsize
             if extra_bytes or table.has_singles:
                 cells = max(cells, cells_in_use(job.spec, table.cells, table.count, extra_bytes))
@@ -446,6 +458,11 @@ class State:
                 job.bulk.keep_only(table.workers(), table.generation)
             if job.bulk.size_bytes:
                 cells = max(cells, cells_in_use(job.spec, table.cells) + job.bulk.size_bytes // CELL_BYTES)
+            if table.has_singles:  # draws get an eighth to grow by, as reports do
+                reported = cells_in_use(job.spec, job.spec.shards + table.count, table.count, extra_bytes)
+                if table.draws.count:
+                    cells = max(cells, reported + table.draws.size_bytes * 9 // 8 // CELL_BYTES + 1)
+                table.draws.charge((cells - reported) * CELL_BYTES)
             self._charge(job, entry.owner, cells)
 
     def _charge(self, job: JobReplica, owner: str | None, cells: int) -> None:
@@ -454,9 +471,14 @@ class State:
         self.large_cells += cells * (cells > LARGE_CELLS) - before * (before > LARGE_CELLS)
         self.cells_by_owner[owner] += cells - before
 
+    @property
+    def draw_bytes(self) -> int:
+        """The memory of all open jobs' draws."""
+        return sum(int(tables.draw_gates.size_bytes.sum()) for tables in self.tables.values())
+
     def work_done(self) -> int:
         """So far: all the work of the jobs that have closed, and what the open ones have had."""
-        reports = sum(int(tables.count.sum()) for tables in self.tables.values())
+        reports = sum(int((one.count + one.draw_gates.count).sum()) for one in self.tables.values())
         return self._closed_work + OPENING_WORK * len(self.jobs) + reports
 
     def merge(self, copy: Copy, now: float) -> JobReplica:
@@ -470,7 +492,8 @@ class State:
             job.table.merge(copy.reports, now)
             if self.names.bulky:
                 self.note_sources(job, copy.reports.names)
-            if job.table.cells > job.charged_cells:
+            job.table.draws.promise(copy.promised)
+            if job.table.cells > job.charged_cells or job.table.draws.outgrows_charge:
                 self.weigh(job)
             job.table.outranked.workers.update(memoryview(copy.outranked_workers).cast("Q"))
             job.take_age(copy.age_s, now)

@@ -27,3 +27,4 @@ class Outcome(IntEnum):
     FENCED = 2  # it has promised a higher epoch
     STALE = 3  # the job has a later generation
     CLOSED = 4  # the job has closed, or was deleted, or another job has its id
+    MALFORMED = 5  # the part does not fit its job, or the columns do not fit their heads

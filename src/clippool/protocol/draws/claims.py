@@ -14,10 +14,10 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.protocol.draws.backlog import Flags
 from clippool.protocol.draws.batches import HEAD
-from clippool.protocol.draws.voiding import void_rows
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import HeldDraws, Write
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.voiding import void_rows
 from clippool.protocol.reports.values import Entry
 
 

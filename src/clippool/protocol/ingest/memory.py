@@ -135,7 +135,7 @@ def _is_stuck(oldest: JobReplica, begun: list[JobReplica], hard_limit: float, no
     return max(alone, sum(job.charged_cells for job in waiting)) >= hard_limit
 
 
-def _why_shut(state: State, jobs: list[JobReplica], now: float) -> dict[JobReplica, str]:
+def why_shut(state: State, jobs: list[JobReplica], now: float) -> dict[JobReplica, str]:
     free = (hard_limit := HARD_LIMIT * state.most_cells) - state.open_cells
     may_yield = (job for job in jobs if _needed_cells(job) > free - MARGIN * hard_limit)
     if all(map(state.may_grow, jobs)) and all(map(state.is_in_kept_share, may_yield)):
@@ -169,7 +169,7 @@ def _shut(replica: Replica, why: dict[JobReplica, str]) -> None:
 @contextmanager
 def within_limit(replica: Replica, frame: Append, now: float) -> Iterator[None]:
     """Take a frame inside this. The jobs that may not grow turn its rows away."""
-    _shut(replica, shut := _why_shut(replica.state, jobs := _enlarged_by(replica.state, frame), now))
+    _shut(replica, shut := why_shut(replica.state, jobs := _enlarged_by(replica.state, frame), now))
     for job in shut:
         job.lacked_memory_at = now
     yield

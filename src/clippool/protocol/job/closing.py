@@ -234,6 +234,7 @@ class Ending:
         self.ended_at: float | None = None
         self.expect: int | Ranges | None = None
         self.coming_at = -math.inf  # when some node last had reports that waited for their sender
+        self.is_over = False  # as in `Note`
         self.is_confirmed = False  # the senders have said that no report is in flight. See `reducer/drain.py`
         self._spec, self._covered_at = spec, math.inf
         self._expected_count, self._expected_at = -1, -math.inf
@@ -282,6 +283,8 @@ class Ending:
         """
         if self.ended_at is None:
             return arrivals.inferred_end_at() if infers_end(self._spec) else math.inf, "inferred"
+        if self.is_over:
+            return self.ended_at, "map_ended"
         # If `close` came before the minimum was reached, drain from the report that reached it.
         if self._covered_at == math.inf:
             self._covered_at = changed_at

@@ -24,7 +24,7 @@ from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.job_errors import JobErrors, Step
 from clippool.protocol.job.looks import Looks
 from clippool.protocol.job.notes import Notes
-from clippool.protocol.messages import Copy, encode
+from clippool.protocol.messages import Accept, Copy, encode
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports.bulk import Bulk
@@ -35,8 +35,8 @@ from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import failed_before
 from clippool.protocol.reports.shortfall import MAX_ERROR
 from clippool.protocol.reports.singles import tally
-from clippool.protocol.reports.tables import WHOLE, Table
-from clippool.protocol.reports.values import NO_REPORTS, Entry, RedoDecision, Reports
+from clippool.protocol.reports.tables import NEVER, WHOLE, Table, source_of, with_draws
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.record.doubts import NOBODY, Doubts
 
@@ -103,6 +103,7 @@ class JobReplica:
         self._doubted_as_of: tuple[int, ...] = ()
         self._disturbance, self._disturbed_at = disturbance, now
         self.entry, self.spec, self.table = entry, entry.spec, table
+        table.draws.redos = self.redos
         table.outranked.asks_quorum = entry.stored.format >= THINNING_FORMAT
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
@@ -219,12 +220,23 @@ class JobReplica:
             note = replace(note, failures=list(standing))
         if note.map_ended and note.generation >= self._closes_from:
             self.ending.end(now, note.expect)
+            self.ending.is_over |= note.is_over
         if note.failures:
             note = replace(note, failures=self.notes.failures.make_room(note.failures, self.table))
         self.notes.add(note)
         self.noted_at, self._fingerprint = now, _NO_FINGERPRINT
         if note.redos:
             self.notes.drop_redos(self.redos)
+
+    def take_ages_of(self, accept: Accept) -> None:
+        """Call before its table's snapshot is compared with the proposed result's."""
+        if self.entry and isinstance(accept.value, Closed):
+            self.table.seal_ages(accept.ages)
+
+    @property
+    def awaits_leader(self) -> bool:
+        """A job's own count of its draws never closes it, since its leader may want a cross-check."""
+        return bool(self.table.draws.count) and self.ending.ended_at is None
 
     def _are_failures_void(self, shards: NDArray[np.uint32], generation: int) -> NDArray[np.bool_]:
         """Those of that generation. After any redo, a scheduler retries every shard."""
@@ -260,7 +272,13 @@ class JobReplica:
         total, ending = self.notes.total(self.failures(shard), with_checkpoints=with_checkpoints), self.ending
         if ending.ended_at is None:
             return total
-        return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
+        return replace(
+            total,
+            map_ended=True,
+            expect=ending.expect,
+            generation=self.table.generation,
+            is_over=ending.is_over,
+        )
 
     def copy(
         self,
@@ -268,11 +286,14 @@ class JobReplica:
         now: float,
         *,
         but: bytes = b"",
+        their_sums: bytes = b"",
         part: slice = WHOLE,
         whole: bool = False,
         with_outranked: bool = False,
     ) -> Copy:
         """A copy of `part`, less the shards in the bitmap `but`. Only a `whole` copy has the register.
+
+        It leaves out the draws that a replica with `their_sums` has.
 
         The note may be large, so only the first part has it. A copy that a replica is rebuilt from must be
         `with_outranked`, which also brings the part's failures that are not listed.
@@ -282,16 +303,19 @@ class JobReplica:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
         wanted = ~from_bitmap(but, self.table.cells) if but else None
         reports = self.table.copy(names, wanted, part, with_outranked=with_outranked)
+        if (draws := self.table.draws).count:
+            reports = with_draws(reports, draws.take(self.table.drawn_in(part, their_sums)))
         note = Note() if part.start else self.note()
         if with_outranked and (waiting := self._waiting_failures(part)):
             note = replace(note, failures=note.failures + waiting)
         copy = Copy(self.key, self.entry, self.redos[:], reports, note, self.age_s(now), register)
+        copy.promised = draws.promised
         if whole:
             copy.outranked_workers = np.fromiter(self.table.outranked.workers, np.uint64).tobytes()
         return copy
 
     def fingerprint(self) -> int:
-        """A checksum of its note and its reports."""
+        """A checksum of its note, its reports and its draws."""
         table = self.table
         if self._fingerprint[0] != table.edit:
             note = self.note(with_checkpoints=False)
@@ -299,7 +323,8 @@ class JobReplica:
                 replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
                 list(starmap(_Attempt, map(attrgetter("shard", "attempt"), note.failures))),
             )
-            self._fingerprint = table.edit, zlib.crc32(table.checksum(), zlib.crc32(encode(facts)))
+            checksum = table.checksum() + table.draws.checksum
+            self._fingerprint = table.edit, zlib.crc32(checksum, zlib.crc32(encode(facts)))
         return self._fingerprint[1]
 
     def doubted(self) -> frozenset[str]:
@@ -307,9 +332,8 @@ class JobReplica:
 
         Replicas need not agree on them, since the result stores the proposer's.
         """
-        as_of = (
-            (self.step,) if self.is_sealed else (self._doubts.edition, int(8 * math.log1p(self.table.count)))
-        )
+        rows = self.table.count + self.table.draws.count
+        as_of = (self.step,) if self.is_sealed else (self._doubts.edition, int(8 * math.log1p(rows)))
         if as_of != self._doubted_as_of and self.entry:
             self._doubted_as_of = as_of
             self._doubted = self._doubts.in_job(self.entry.owner, self._sources(), self.entry.doubted)
@@ -319,6 +343,7 @@ class JobReplica:
         yield from filter(
             None, map(self.table.tables.names.get, distinct(self.table.column("worker")).tolist())
         )
+        yield from map(source_of, self.table.draws.runners())
 
     def is_covered(self) -> bool:
         """Whether it would close as final."""
@@ -344,7 +369,9 @@ class JobReplica:
             return (
                 sure
                 if sure == 1 or sure > self.spec.min_coverage + MAX_ERROR
-                else min(_coverages_with_singles(self.spec, self.table.seen(), self.table.short_rows()))
+                else min(
+                    _coverages_with_singles(self.spec, self.table.seen_or_drawn(), self.table.short_rows())
+                )
             )
         if not self.table.has_short():
             return self.table.count / self.spec.shards
@@ -367,7 +394,7 @@ class JobReplica:
     def _due(self, now: float) -> tuple[float, Reason]:
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
-        if self.spec.close == "hold" and self.ending.ended_at is None:
+        if self.awaits_leader or (self.spec.close == "hold" and self.ending.ended_at is None):
             return self.deadline_at, "deadline"
         due = self._due_with_no_goal(now)
         # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
@@ -406,6 +433,8 @@ class JobReplica:
         The present count means any change, since a report that replaces another may bring coverage.
         """
         count, expect = self.table.count, self.ending.expect
+        if self.awaits_leader:
+            return NEVER
         if self.looks:
             return count
         if self.table.has_singles:

@@ -19,7 +19,7 @@ from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.singles import spread
 from clippool.protocol.reports.sources import for_pooling
-from clippool.protocol.reports.tables import Table
+from clippool.protocol.reports.tables import Table, with_draws
 from clippool.protocol.reports.values import Reports
 from clippool.stopping import Rule, Scores
 
@@ -162,8 +162,12 @@ class Looks:
         wanted = spread(layout, wanted, layout.cells)
         step = max(table.slices_to_copy()[0].stop // layout.per_shard, 1) * layout.per_shard
         for first in range(0, layout.rollouts, step):
-            parts = layout.parts(first, min(first + step, layout.rollouts))
-            yield table.copy_parts(table.tables.names, parts, wanted)
+            end = min(first + step, layout.rollouts)
+            reports = table.copy_parts(table.tables.names, layout.parts(first, end), wanted)
+            if table.draws.count:
+                numbers = first + wanted[layout.shards :][first:end].nonzero()[0]
+                reports = with_draws(reports, table.draws.shown(numbers, with_text=False))
+            yield reports
 
 
 def _rest_s(spec: Spec, reports: int) -> float:

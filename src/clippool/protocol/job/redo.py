@@ -6,6 +6,8 @@ that is named, or whose whole report is voided, loses all of its rollouts and pe
 A shard that loses a rollout and has no whole report is *reopened*: it takes none of an earlier generation,
 which could bring the void scores back and would win over their reruns. With a task, tickets see to that.
 So is one whose void whole report had only been kept beside a rerun, which stays. See `reports.ended`.
+
+Which draws a redo voids follows from its shards and workers. See `draws.voiding`.
 """
 
 from typing import NamedTuple
@@ -15,22 +17,25 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.censoring import afresh
+from clippool.model.draws import Draws
 from clippool.model.provenance import workers_of
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.verdicts import OWN_REDO, Rulings
 from clippool.protocol.register import Proposal
+from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
+from clippool.protocol.reports.draws.voiding import after_redos
 from clippool.protocol.reports.ended import COVERAGE_FORMAT, ENDED_FORMAT
 from clippool.protocol.reports.names import Names, distinct
-from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of
+from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import in_format, losses_listed_in
 from clippool.protocol.reports.singles import arrived_in, by_rollout, padded, shards_of_cells
 from clippool.protocol.reports.tables import Table
 from clippool.protocol.reports.values import CONFLICTING, Losses, RedoDecision, Reports
 
 # A decision takes redos until their work reaches this. Work is in shards passed over.
-MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
+MAX_BATCH_WORK, REDO_WORK, RANGE_WORK, DRAW_WORK = 50_000_000, 50_000, 500, 50
 
 
 class Holders(NamedTuple):
@@ -66,7 +71,7 @@ def decide_redos(
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count, layout = None, job.table.count, job.table.layout
     has_singles, kept = job.table.has_singles, job.table.kept_for_coverage()
-    decisions, work = list[RedoDecision](), 0
+    decisions, work, draws = list[RedoDecision](), 0, job.table.draws.bare()
     for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
         request = rulings.in_force(asked, job.entry.owner if job.entry else None)
         named = shards_of(request)
@@ -121,8 +126,11 @@ def decide_redos(
                 keeps_coverage=known_format >= COVERAGE_FORMAT and not (job.spec.task or job.spec.stop),
             )
         )
+        if draws.rows:
+            decisions[-1] = _with_draws(layout, draws, [*job.redos, *decisions], left)
         work += (
             REDO_WORK
+            + DRAW_WORK * len(draws.array)
             + end
             - first
             + RANGE_WORK * (shards.range_count + rollouts.range_count + len(request.workers) + len(losses))
@@ -133,6 +141,31 @@ def decide_redos(
     if is_unsure is None or not (carried := is_unsure & left).any():
         return Proposal(decision)
     return Proposal(decision, job.table.copy(names, carried))
+
+
+def _with_draws(
+    layout: Layout, draws: Draws, redos: list[RedoDecision], left: NDArray[np.bool_]
+) -> RedoDecision:
+    """The last of the redos, which also tells of the counted draws that it voids and keeps."""
+    before, after = (
+        drawn_of(after_redos(draws, some, layout.per_shard).array, STILL_RUNNING).counted
+        for some in (redos[:-1], redos)
+    )
+    redo, seen, lost = (
+        redos[-1],
+        left.copy(),
+        draws.array.take(np.setdiff1d(before, after, assume_unique=True)),
+    )
+    seen[layout.shards :][draws.array["rollout"].take(after)] = True
+    is_void, is_named = np.zeros(layout.rollouts, bool), np.zeros(layout.shards, bool)
+    paint(is_named, shards_of(redo), True)
+    is_void[lost["rollout"]] = ~(
+        is_named[lost["rollout"] // layout.per_shard] | seen[layout.shards :][lost["rollout"]]
+    )
+    paint(is_void, unpack_ranges(redo.rollouts), True)
+    workers = {*redo.workers, *(draws.runners[key].name for key in distinct(lost["runner"]).tolist())}
+    rollouts = pack_ranges(ShardSet.of_sorted(is_void.nonzero()[0]))
+    return replace(redo, workers=sorted(workers), kept=arrived_in(layout, seen), rollouts=rollouts)
 
 
 def _void_singles(layout: Layout, void: NDArray[np.bool_]) -> ShardSet:

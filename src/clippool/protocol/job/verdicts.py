@@ -167,7 +167,9 @@ def redone_for_verdicts(redos: Sequence[RedoDecision]) -> set[str]:
 
 def voiding_note(job: JobReplica, rulings: Rulings) -> Note | None:
     """What this replica's table needs before it may be pooled, if anything."""
-    if not (job.entry and job.spec.task and job.table.count and (rulings.verdicts or job.redos)):
+    if not (job.entry and job.spec.task and (rulings.verdicts or job.redos)):
+        return None
+    if not (job.table.count or job.table.draws.count):
         return None
     for names, is_verdict in (
         (rulings.barred_from(job.entry.owner), True),

@@ -6,13 +6,16 @@ have seen the same reports hold the same bytes, unless two of a shard's reports 
 
 At its first single rollout, a job's table grows by the other cells of its `model.rollouts.Layout`. Replicas
 merge, compare and copy those like any others, and where this package says "shard" it then means any cell.
+
+A table also has its job's draws (`draws.table`). They count toward its extent and go into its snapshot. A
+slice of its cells stands for the draws of those rollouts too, but they are merged and compared apart.
 """
 
 import bisect
 import hashlib
 import io
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import compress
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from itertools import compress, pairwise, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,14 +24,18 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
+from clippool.model.draws import Draws, Runner
 from clippool.model.draws import merged as merged_draws
-from clippool.model.provenance import Source, extra_bytes
-from clippool.model.rollouts import UNSCORED, Layout
+from clippool.model.provenance import Provenance, Source, extra_bytes
+from clippool.model.rollouts import SCORED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
+from clippool.protocol.reports.draws.gates import Gates
+from clippool.protocol.reports.draws.runners import Runners
+from clippool.protocol.reports.draws.table import DrawTable, Numbers
 from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
 from clippool.protocol.reports.ended import (
     beaten_at_a_cost,
@@ -51,7 +58,7 @@ WHOLE = slice(None)
 _NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint64))
 MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
-SUMMED_SLICES = 6  # in one step of a checksum
+SUMMED_SLICES = 6  # in one step of a checksum, and of the draws in a quick snapshot
 NAMED_WORKERS = 10_000  # in one step of a snapshot
 FREED_BYTES = 2**24  # in one step
 MAY_BE_SHORT = 1 << 31  # above a shard's count of single rollouts: one was offered that lacks some score
@@ -105,7 +112,8 @@ class Extent(NamedTuple):
 class Tables:
     """A job's `handle` indexes `count`, `wake_at_count`, `changed_at` and `edits`."""
 
-    def __init__(self, metrics: int, names: Names | None = None) -> None:
+    def __init__(self, metrics: int, names: Names | None = None, runners: Runners | None = None) -> None:
+        self.runners, self.draw_gates = runners or Runners(), Gates(FIRST_JOBS)
         self.metrics, self.dtype, self.names = metrics, row_dtype(metrics), names or Names()
         self.cell_dtype = cell_dtype(metrics)
         cells = FIRST_CELLS if metrics == 1 else FIRST_WIDE_CELLS
@@ -172,7 +180,7 @@ class Tables:
         )
         self.changed_at[handle], table = (
             now,
-            Table(self, key, handle, base, Layout(shards, per_shard), planned),
+            Table(self, key, handle, base, Layout(shards, per_shard), planned, ranges),
         )
         self.by_handle[handle] = table
         if shards * self.dtype.itemsize > values.SLICE_BYTES:
@@ -186,6 +194,7 @@ class Tables:
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
         self.recent.forget(handle)
+        table.draws.close()
         del self.by_handle[handle]
         self._large.pop(table.key, None)
         self._with_ended.pop(table.key, None)
@@ -247,6 +256,7 @@ class Tables:
             self._keys, self._gates, self._swept = map(_doubled, (self._keys, self._gates, self._swept))
             self.count, self.edits, self.changed_at = map(_doubled, (self.count, self.edits, self.changed_at))
             self._asleep_at = _doubled(self._asleep_at)
+            self.draw_gates.double()
             self.wake_at_count = np.concatenate([self.wake_at_count, np.full(handle, NEVER)])
         self._spare_handles.append(handle)
 
@@ -284,6 +294,15 @@ class Tables:
         """Writable, until the next job opens or closes."""
         gate: np.void = self._gates[bisect.bisect_left(self.keys, key)]
         return gate
+
+    def gates_near(self, keys: NDArray[np.uint64]) -> NDArray[np.void]:
+        """A copy of each one's gate, or of some other if it has none. There must be an open job."""
+        return self._gates.take(self._keys[: len(self.keys) - 1].searchsorted(keys))
+
+    def note_changes(self, handles: NDArray[np.int64], now: float) -> None:
+        """Of these jobs' draws."""
+        self._edit += 1
+        self.edits[handles], self.changed_at[handles] = self._edit, now
 
     def open_from(self, versions: dict[int, int]) -> None:
         """`Table.open_from` for all at once, by key. Those that it does not name take no frames."""
@@ -396,6 +415,7 @@ class Table:
         "_summed",
         "base",
         "cells",
+        "draws",
         "generation",
         "handle",
         "key",
@@ -410,8 +430,16 @@ class Table:
     )
 
     def __init__(
-        self, tables: Tables, key: int, handle: int, base: int, layout: Layout, planned: int | None
+        self,
+        tables: Tables,
+        key: int,
+        handle: int,
+        base: int,
+        layout: Layout,
+        planned: int | None,
+        ranges: list[tuple[float, float]],
     ) -> None:
+        self.draws = DrawTable(layout, ranges, tables.runners, tables.draw_gates, handle)
         self.tables, self.key, self.handle, self.base, self.layout = tables, key, handle, base, layout
         self.shards = self.cells = self.room = shards = layout.shards  # it has room for more than are in use
         self.generation, self.planned = 0, planned
@@ -453,6 +481,8 @@ class Table:
     def _counts(self) -> NDArray[np.uint32]:
         """Of each shard's rollouts. A whole report counts as all of them."""
         counts: NDArray[np.uint32] = self._own(self.tables._filled)[: self.shards] & (MAY_BE_SHORT - 1)
+        if self.draws.count:
+            counts = by_rollout(self.layout, self.seen_or_drawn())[0].sum(axis=1, dtype=np.uint32)
         np.putmask(counts, self._own(self.tables._seen)[: self.shards], self.layout.per_shard)
         return counts
 
@@ -469,6 +499,9 @@ class Table:
     def count_full_singles(self) -> int:
         """Of the shards that count by their single rollouts: those that surely have every score."""
         filled, seen = (self._own(one)[: self.shards] for one in (self.tables._filled, self.tables._seen))
+        if self.draws.count:
+            filled = self._counts() | filled & MAY_BE_SHORT
+            filled[self.draws.completion().short // self.layout.per_shard] |= MAY_BE_SHORT
         return int(np.count_nonzero((filled == self.layout.per_shard) & ~seen))
 
     def are_complete(self) -> NDArray[np.bool_]:
@@ -490,6 +523,7 @@ class Table:
     def wake_at(self, count: int) -> None:
         """At its next change that leaves it with so many reports. One that replaces another is a change."""
         self.tables.wake_at_count[self.handle], self.tables._asleep_at[self.handle] = count, self.edit
+        self.draws.wake_after(count - self.count)
 
     def open_from(self, version: int) -> None:
         self.tables.gate(self.key)["open_from"] = version
@@ -504,6 +538,37 @@ class Table:
     def seen(self) -> NDArray[np.bool_]:
         """By cell: whether it has a row."""
         return self._own(self.tables._seen).copy()
+
+    def seen_or_drawn(self) -> NDArray[np.bool_]:
+        """Likewise, or whether its rollout's draws complete it."""
+        seen = self.seen()
+        if self.draws.count:
+            seen[self.shards : self.layout.losses_from] |= self.draws.completion().is_complete
+        return seen
+
+    def short_drawn(self, part: slice = WHOLE) -> Rows:
+        """A bare row for each cell of `part` that has none, and whose counted draw lacks some score."""
+        if not self.draws.count:
+            return np.zeros(0, self.tables.dtype)
+        _, numbers, scores = self.draws.completion()
+        cells, span = self.shards + numbers, range(self.cells)[part]
+        wanted = (cells >= span.start) & (cells < span.stop) & ~self._own(self.tables._seen)[cells]
+        rows = np.zeros(np.count_nonzero(wanted), self.tables.dtype)
+        rows["shard"], rows["values"][:, :, 2] = (
+            cells[wanted],
+            np.where(np.isnan(scores[wanted]), UNSCORED, SCORED),
+        )
+        return rows
+
+    def drawn_in(self, part: slice, their_sums: bytes = b"") -> Numbers:
+        """The rollouts of these cells, of whose draws a replica with those sums may lack some."""
+        span = range(self.cells)[part]
+        return self.draws.lacked_by(their_sums, span.start - self.shards, span.stop - self.shards)
+
+    def cut_for_draws(self, start: int, end: int, their_sums: bytes = b"") -> int:
+        """Where a slice of cells must end, if its draws fill it before `end`. An end of 0 is the last."""
+        cuts = self.draws.cuts(their_sums, start - self.shards) if self.draws.count else []
+        return min(self.shards + cuts[0], end or self.cells) if cuts else end
 
     def short(self, part: slice = WHOLE) -> NDArray[np.bool_]:
         """By cell: whether it is in `part`, and its row lacks some rollout's score for some metric."""
@@ -553,6 +618,10 @@ class Table:
     def has(self, shard: int) -> bool:
         """Whether that shard is complete."""
         tables, at = self.tables, self.base + shard
+        if self.draws.count:
+            size, seen = self.layout.per_shard, self._own(tables._seen)
+            drawn = self.draws.completion().is_complete[shard * size :][:size]
+            return bool(seen[shard] or (drawn | seen[self.shards + shard * size :][:size]).all())
         return bool(tables._seen.array.item(at)) or (
             self.has_singles and tables._filled.array.item(at) % MAY_BE_SHORT == self.layout.per_shard
         )
@@ -725,22 +794,35 @@ class Table:
         """The reports that a redo could bring back, with their fields."""
         return np.concatenate([self.outranked.within(cells), self._beaten_in(cells)])
 
-    def has_heard_from(self, workers: Iterable[str]) -> bool:
+    def has_heard_from(self, workers: Set[str]) -> bool:
         keys = self.tables.names.keys_of(workers)
-        return bool(np.isin(self.column("worker"), keys).any()) or not self.outranked.workers.isdisjoint(
-            keys.tolist()
+        return (
+            bool(np.isin(self.column("worker"), keys).any())
+            or not self.outranked.workers.isdisjoint(keys.tolist())
+            or any(one.name in workers for one in self.draws.runners())
         )
 
-    def sources_with(self, workers: Iterable[str]) -> list[Source]:
-        """The sources of its reports in which one of these workers ran some rollouts."""
+    def sources_with(self, workers: Set[str]) -> list[Source]:
+        """The sources of its reports and draws in which one of these workers ran some rollouts."""
         names = self.tables.names
         keys = names.keys_of(workers)
-        return [names.by_key[key] for key in keys[np.isin(keys, self.column("worker"))].tolist()]
+        reported = [names.by_key[key] for key in keys[np.isin(keys, self.column("worker"))].tolist()]
+        return [*reported, *map(source_of, self.draws.swayed_by(workers))]
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if reports.rows:
             self._merge(_cells_of(reports), now)
+        if reports.draws.rows:
+            self.grow_to(self.shards)
+            if self.draws.merge(reports.draws):
+                self.tables.note_changes(np.array([self.handle]), now)
+
+    def seal_ages(self, ages: bytes) -> None:
+        """Give its snapshot these ages of open draws. Replicas differ in those, so a proposer chooses."""
+        if ages != self.draws.sealed_ages:
+            self.draws.sealed_ages = ages
+            self.tables.note_changes(np.array([self.handle]), self.changed_at)
 
     def _merge(self, cells: Cells, now: float) -> None:
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
@@ -865,6 +947,10 @@ class Table:
     def slices_to_copy(self, start: int = 0) -> list[slice]:
         """Its shards from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
         step = max(values.SLICE_BYTES // self.row_bytes(), 1)
+        if self.draws.count:
+            cuts = (self.shards + cut for cut in self.draws.cuts(first=start - self.shards))
+            edges = sorted({*range(start, self.cells, step), *cuts, self.cells})
+            return list(starmap(slice, pairwise(edges)))
         return [slice(at, at + step) for at in range(start, self.cells, step)]
 
     def copy(
@@ -893,7 +979,8 @@ class Table:
         return reports_of(rows, names, stamps.tobytes())
 
     def short_rows(self) -> Rows:
-        return self._rows(self.short())
+        rows = self._rows(self.short())
+        return np.concatenate([rows, self.short_drawn()]) if self.draws.count else rows
 
     def words(self, wanted: NDArray[np.bool_], part: slice = WHOLE) -> NDArray[np.uint64]:
         """Those shards' reports without their stamps, a row of words for each."""
@@ -937,19 +1024,21 @@ class Table:
 
     @property
     def has_quick_snapshot(self) -> bool:
-        return self._snapshot[0] == self.edit or self._is_small
+        has_few_draws = self.draws.copy_bytes <= SUMMED_SLICES * values.SLICE_BYTES
+        return self._snapshot[0] == self.edit or (self._is_small and has_few_draws)
 
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
             rows, workers = self._pack()
             reports = self._less_spare(Reports(rows, names.of(workers), self.tables.metrics), names)
+            reports = with_draws(reports, self.draws.sealed()) if self.draws.count else reports
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
 
     def still_has(self, checksum: bytes) -> bool:
-        """Whether that was its last checksum, and it has not changed since."""
-        return self._summed == (self.edit, checksum)
+        """Whether that was its last checksum followed by its draws', and it has not changed since."""
+        return self._summed[0] == self.edit and self._summed[1] + self.draws.checksum == checksum
 
     def snapshot_in_slices(self, names: Names) -> Iterator[None]:
         """Compute `snapshot` ahead, yielding after each slice. Gives up if the table changes."""
@@ -972,8 +1061,26 @@ class Table:
                     return
             (named := with_room(named)).update(names.of(keys))
         reports = Reports(packed.getvalue(), named, self.tables.metrics)
+        for draws in self.draws.sealed_in_slices() if self.draws.count else ():
+            reports = with_draws(reports, draws) if draws else reports
+            yield
+            if self.edit != edit:
+                return
+        for data in reports.after_rows():
+            digest.update(data)
+            yield
+            if self.edit != edit:
+                return
         counted = self._less_spare(reports, names)
         self._snapshot = edit, counted, digest.digest() if counted is reports else counted.digest()
+
+
+def source_of(runner: Runner) -> Source:
+    return Provenance(runner.name, token=runner.token, teams=(runner.team,))
+
+
+def with_draws(reports: Reports, draws: Draws) -> Reports:
+    return replace(reports, draws=draws) if draws.rows else reports
 
 
 def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:

@@ -120,7 +120,7 @@ class Gaps:
 
     def _pull(self, sources: Mapping[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
         pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)
-        shards, hinted = 0, dict[int, bytes]()
+        shards, hinted, sums = 0, dict[int, bytes](), dict[int, bytes]()
         for key, names in sources.items():
             if self._pulled_until.get(key, now) > now or shards > MAX_PULLED_SHARDS:
                 continue
@@ -138,11 +138,13 @@ class Gaps:
                 if self._pulled_at_count.get(key) == job.table.count > 0:
                     hinted[key] = hints(job.table, job.table.seen())
                 self._pulled_at_count[key] = job.table.count
+                if job.table.draws.count:
+                    sums[key] = job.table.draws.sums()
             shards += size and size - self._state.jobs[key].table.count
             self._pulled_until[key] = now + PULL_AGAIN_S + size * TRANSFER_S_PER_SHARD / 10
             for name in names:
                 pulls[name].append((key, job.step if job else 0, have))
-        self._out.messages += [(name, Pull(jobs, hinted)) for name, jobs in pulls.items()]
+        self._out.messages += [(name, Pull(jobs, hinted, sums)) for name, jobs in pulls.items()]
 
     def on_pull(self, sender: str, pull: Pull, now: float) -> None:
         for key, step, have in pull.jobs:
@@ -152,8 +154,10 @@ class Gaps:
             elif job.entry and job.step >= step + (not have):
                 have = agreeing(job.table, have, pull.hints.get(key, b"")) if job.step == step else b""
                 wanted = job.table.seen() > from_bitmap(have, job.table.cells)
-                part = slice(0, next_slice(wanted, 0, job.table.row_bytes()) or None)
-                self._out.messages.append((sender, job.copy(self._state.names, now, but=have, part=part)))
+                sums = pull.draw_sums.get(key, b"")
+                end = job.table.cut_for_draws(0, next_slice(wanted, 0, job.table.row_bytes()), sums)
+                copy = job.copy(self._state.names, now, but=have, their_sums=sums, part=slice(0, end or None))
+                self._out.messages.append((sender, copy))
 
     def on_copy(self, sender: str, copy: Copy, now: float) -> None:
         """A pull is answered with one slice, so a full one that brought new reports calls for the next."""
@@ -166,4 +170,4 @@ class Gaps:
 
     def _count(self, key: int) -> int:
         job = self._state.jobs.get(key)
-        return job.table.count if job and job.entry else 0
+        return job.table.count + job.table.draws.changes if job and job.entry else 0

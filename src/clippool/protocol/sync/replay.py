@@ -9,6 +9,7 @@ from functools import cache
 
 from clippool.protocol.consensus.blobs import Blobs
 from clippool.protocol.consensus.state import State
+from clippool.protocol.draws.intake import replay_write
 from clippool.protocol.ingest.intake import merge_frame
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import (
@@ -17,6 +18,7 @@ from clippool.protocol.messages import (
     Ages,
     Append,
     Checkpoint,
+    Claim,
     Copy,
     Decide,
     Forget,
@@ -27,6 +29,7 @@ from clippool.protocol.messages import (
     Thinned,
     WithBlob,
     Withdraw,
+    Write,
     decode_message,
 )
 from clippool.protocol.placement.partitions import partition_of
@@ -74,6 +77,12 @@ def replay(
                     misfits.add(key)
             case Append():
                 merge_frame(state, record, now, replaying=True)
+            case Write():
+                replay_write(state, record, now)
+            case Claim():
+                for key, epoch in record.epochs.items():
+                    if (job := state.jobs.get(key)) and job.entry:
+                        job.table.draws.promise(epoch)
             case Late():
                 for one in record.reports:
                     state.keep_late(LateRows.of(*one))

@@ -49,8 +49,10 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
                 donation.closed.append(Decide(key, 0, closed := state.unarchived[key].closed))
                 size += len(closed.body)
                 continue
-            have = recover.have.get(key, b"")
-            copy = job.copy(state.names, now, but=have, part=part, whole=is_last, with_outranked=True)
+            have, sums = recover.have.get(key, b""), recover.draw_sums.get(key, b"")
+            copy = job.copy(
+                state.names, now, but=have, their_sums=sums, part=part, whole=is_last, with_outranked=True
+            )
             donation.copies.append(copy)
             size += sum(FAILURE_BYTES + len(one.error) + len(one.worker) for one in copy.note.failures)
             size += len(encode(copy.redos)) if copy.redos else 0
@@ -91,15 +93,21 @@ class Receiver:
                 self._replica.keep_late(LateRows.of(key, closed_ms, reports))
 
     def request(self) -> Recover:
-        recover = Recover(self._replica.map.version, self._partitions, self._after, self._start, {})
+        recover = Recover(self._replica.map.version, self._partitions, self._after, self._start)
         size = 0
         for key in _keys(self._state, self._partitions, self._after):
-            if len(recover.have) >= MAX_PAGE_JOBS or size > values.SLICE_BYTES / COMPARED_SHARD_BYTES:
+            if (
+                len(recover.have) + len(recover.draw_sums) >= MAX_PAGE_JOBS
+                or size > values.SLICE_BYTES / COMPARED_SHARD_BYTES
+            ):
                 recover.last = key - 1
                 break
             job = self._state.jobs.get(key)
             if job and job.entry and job.table.count and key not in self._differing:
                 recover.have[key] = to_bitmap(job.table.seen())
+                size += job.table.cells
+            if job and job.entry and job.table.draws.count:
+                recover.draw_sums[key] = job.table.draws.sums()
                 size += job.table.cells
         return recover
 

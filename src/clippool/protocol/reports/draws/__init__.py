@@ -1,0 +1,1 @@
+"""The draws that a replica holds in memory, beside each job's reports."""

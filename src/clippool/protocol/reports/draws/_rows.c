@@ -1,0 +1,480 @@
+/* The rows of one job's table of draws: it merges them in, and copies them out.
+
+   It knows the order in which rows win, and nothing of who may write. `_rows.pyi` says what the arguments are. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <math.h>
+#include <stdint.h>
+#include <string.h>
+#include <structmember.h>
+
+#define PACKED __attribute__((packed)) /* since a column may start at any address */
+#define BLOCK 64                       /* rollouts that share a checksum */
+#define MAX_METRICS 64
+#define MAX_CODE 64 /* of a cause or a suspicion */
+
+enum { GRANTED = 1, SCORED = 4 };                      /* as in `model.draws.Stage` */
+enum { STAGE = 7, SHORT = 8, HAS_LATER = 16 };         /* this and the next two are as in `table` */
+enum { FIRST = 1, LATER = 2 };
+enum { PLACED, MALFORMED, NO_MEMORY, SKIPPED };
+
+typedef struct PACKED { /* DRAW */
+    uint64_t runner;
+    uint32_t rollout, draw, epoch, session, generation;
+    float seconds;
+    uint16_t uri_bytes, trace_bytes;
+    uint8_t stage, cause, cut_short, suspect;
+} Row;
+
+typedef struct PACKED { /* AGE */
+    uint32_t rollout, draw;
+    float seconds;
+} Age;
+
+typedef struct PACKED { /* HEAD */
+    uint64_t key, nonce;
+    uint32_t epoch, generation, rows, text_bytes, ages;
+    uint16_t metrics;
+    uint8_t is_over;
+} Head;
+
+typedef struct { /* PLACING */
+    int64_t status, has_changed, count, ends, size_bytes;
+} Placing;
+
+/* A row less its key, followed by its scores. The `seconds` of an open one are its age, or NaN. */
+typedef struct PACKED {
+    uint64_t runner;
+    uint32_t epoch, session, generation, text_at;
+    float seconds;
+    uint16_t uri_bytes, trace_bytes;
+    uint16_t stage : 3, cut_short : 1, cause : 6, suspect : 6;
+    char scores[];
+} Cell;
+
+/* A draw after a rollout's first, followed by its cell. `next` counts from 1, and leads to lower draws. */
+typedef struct PACKED {
+    uint32_t draw, next;
+} Link;
+
+typedef struct {
+    char *data;
+    size_t used, room;
+} Heap;
+
+typedef struct {
+    PyObject_HEAD
+    Py_ssize_t rollouts, metrics, count, changes, ends;
+    unsigned long long checksum;
+    unsigned int top_epoch;
+    uint8_t *marks; /* by rollout. This and the next three come with the first row */
+    char *firsts;
+    uint64_t *sums, *sizes; /* by block */
+    uint32_t *latest;       /* by rollout: its highest later draw, as `Link.next`. It comes with the first of those */
+    Heap later, text;
+    double *ranges;
+} Rows;
+
+static PyTypeObject RowsType;
+
+static size_t score_bytes(const Rows *self) { return 8 * self->metrics; }
+static size_t cell_bytes(const Rows *self) { return sizeof(Cell) + score_bytes(self); }
+static size_t link_bytes(const Rows *self) { return sizeof(Link) + cell_bytes(self); }
+static size_t blocks(const Rows *self) { return (self->rollouts + BLOCK - 1) / BLOCK; }
+static size_t text_of(const Cell *cell) { return (size_t)cell->uri_bytes + cell->trace_bytes; }
+static Link *link_at(const Rows *self, uint32_t at) { return (Link *)(self->later.data + (at - 1) * link_bytes(self)); }
+static Cell *first_of(const Rows *self, uint32_t rollout) { return (Cell *)(self->firsts + rollout * cell_bytes(self)); }
+
+static int64_t size_bytes(const Rows *self) {
+    size_t by_rollout = (self->marks ? 1 + cell_bytes(self) : 0) + (self->latest ? sizeof *self->latest : 0);
+    return self->rollouts * by_rollout + self->later.used + self->text.used;
+}
+
+static Row row_of(const Cell *cell, uint32_t rollout, uint32_t draw, int with_age) {
+    float seconds = cell->stage == GRANTED && !with_age ? NAN : cell->seconds;
+    return (Row){cell->runner,    rollout,           draw,        cell->epoch, cell->session,   cell->generation, seconds,
+                 cell->uri_bytes, cell->trace_bytes, cell->stage, cell->cause, cell->cut_short, cell->suspect};
+}
+
+static uint64_t mixed(uint64_t hash, const void *data, size_t size) {
+    for (size_t at = 0; at < size; at += 8) {
+        uint64_t word = 0;
+        size - at >= 8 ? memcpy(&word, (const char *)data + at, 8) : memcpy(&word, (const char *)data + at, size - at);
+        hash = (hash ^ word) * 0x9E3779B97F4A7C15u; /* each step is one to one, so no single change is lost */
+        hash = (hash ^ hash >> 32) * 0xD6E8FEB86659FD93u;
+        hash ^= hash >> 29;
+    }
+    return hash;
+}
+
+static uint64_t hash_of(const Rows *self, const Row *row, const char *scores, const char *text) {
+    uint64_t hash = mixed(mixed(1, row, sizeof *row), scores, score_bytes(self));
+    return mixed(hash, text, (size_t)row->uri_bytes + row->trace_bytes);
+}
+
+/* As `model.draws.winners`, in which NaN is the greatest. */
+static int order_of(const Row *one, const Row *other) {
+    if (one->stage != other->stage)
+        return one->stage - other->stage;
+    if (one->epoch != other->epoch)
+        return one->epoch > other->epoch ? 1 : -1;
+    if (isnan(one->seconds) || isnan(other->seconds))
+        return !!isnan(one->seconds) - !!isnan(other->seconds);
+    return (one->seconds > other->seconds) - (one->seconds < other->seconds);
+}
+
+/* NULL if the draw has no row, unless `may_add`. Its cell then has a stage of 0, and there must be room for it. */
+static Cell *find(Rows *self, uint32_t rollout, uint32_t draw, int may_add) {
+    Cell *cell;
+    if (!draw) {
+        cell = first_of(self, rollout);
+        if (self->marks[rollout] & STAGE)
+            return cell;
+        return may_add ? memset(cell, 0, sizeof *cell) : NULL;
+    }
+    Link *higher = NULL;
+    uint32_t at = self->marks[rollout] & HAS_LATER ? self->latest[rollout] : 0;
+    for (; at && link_at(self, at)->draw > draw; at = higher->next)
+        higher = link_at(self, at);
+    if (at && link_at(self, at)->draw == draw)
+        return (Cell *)(link_at(self, at) + 1);
+    if (!may_add)
+        return NULL;
+    uint32_t added = (self->later.used += link_bytes(self)) / link_bytes(self);
+    *link_at(self, added) = (Link){draw, at};
+    if (higher)
+        higher->next = added;
+    else
+        self->latest[rollout] = added;
+    self->marks[rollout] |= HAS_LATER;
+    return memset(link_at(self, added) + 1, 0, sizeof *cell);
+}
+
+static int is_short(const Rows *self, const char *scores) {
+    int found = 0;
+    for (Py_ssize_t at = 0; at < self->metrics; at++) {
+        double score;
+        memcpy(&score, scores + 8 * at, 8);
+        found |= isnan(score) != 0;
+    }
+    return found;
+}
+
+static void merge(Rows *self, Row row, const char *scores, const char *text) {
+    Cell *cell = find(self, row.rollout, row.draw, 1);
+    size_t size = (size_t)row.uri_bytes + row.trace_bytes, block = row.rollout / BLOCK;
+    if (row.stage == GRANTED)
+        row.seconds = NAN;
+    uint64_t hash = hash_of(self, &row, scores, text), old_hash = 0;
+    if (cell->stage) {
+        Row old = row_of(cell, row.rollout, row.draw, 0);
+        int order = order_of(&row, &old);
+        if (order < 0)
+            return;
+        old_hash = hash_of(self, &old, cell->scores, self->text.data + cell->text_at);
+        if (!order && hash <= old_hash) /* a tie must end the same way on every replica */
+            return;
+        if (row.stage == GRANTED && old.runner == row.runner && old.session == row.session)
+            row.seconds = cell->seconds; /* the same grant keeps its age */
+    } else
+        self->count++, self->sizes[block] += sizeof row + score_bytes(self);
+    self->sizes[block] += size - text_of(cell);
+    uint32_t text_at = cell->text_at;
+    if (size > text_of(cell))
+        text_at = self->text.used, self->text.used += size;
+    memcpy(self->text.data + text_at, text, size);
+    *cell = (Cell){row.runner,    row.epoch,       row.session, row.generation, text_at,   row.seconds,
+                   row.uri_bytes, row.trace_bytes, row.stage,   row.cut_short,  row.cause, row.suspect};
+    memcpy(cell->scores, scores, score_bytes(self));
+    if (!row.draw)
+        self->marks[row.rollout] =
+            (self->marks[row.rollout] & HAS_LATER) | row.stage | (row.stage == SCORED && is_short(self, scores) ? SHORT : 0);
+    self->sums[block] += hash - old_hash, self->checksum += hash - old_hash;
+    self->changes++, self->ends += row.stage != GRANTED;
+    self->top_epoch = row.epoch > self->top_epoch ? row.epoch : self->top_epoch;
+}
+
+static int reserve(Heap *heap, size_t more) {
+    if (heap->data && heap->used + more <= heap->room)
+        return 1;
+    size_t room = heap->used + more + heap->used / 2 + 1;
+    char *data = heap->used + more <= UINT32_MAX ? PyMem_RawRealloc(heap->data, room) : NULL;
+    if (data)
+        heap->data = data, heap->room = room;
+    return data != NULL;
+}
+
+static void release(Rows *self) {
+    void *held[] = {self->marks, self->firsts, self->sums, self->sizes, self->latest, self->later.data, self->text.data};
+    for (size_t at = 0; at < sizeof held / sizeof *held; at++)
+        PyMem_RawFree(held[at]);
+    self->marks = NULL, self->firsts = NULL, self->sums = self->sizes = NULL, self->latest = NULL;
+    self->later = self->text = (Heap){0};
+    self->count = self->checksum = 0;
+}
+
+/* So that no row of a part can fail once one has been merged. */
+static int make_room(Rows *self, size_t later_rows, size_t text_bytes) {
+    if (!self->marks) {
+        self->marks = PyMem_RawCalloc(self->rollouts, 1), self->firsts = PyMem_RawMalloc(self->rollouts * cell_bytes(self));
+        self->sums = PyMem_RawCalloc(blocks(self), 8), self->sizes = PyMem_RawCalloc(blocks(self), 8);
+        if (!self->marks || !self->firsts || !self->sums || !self->sizes)
+            return release(self), 0;
+    }
+    if (later_rows && !self->latest && !(self->latest = PyMem_RawMalloc(self->rollouts * sizeof *self->latest)))
+        return 0;
+    return (!later_rows || reserve(&self->later, later_rows * link_bytes(self))) && reserve(&self->text, text_bytes);
+}
+
+typedef struct {
+    const Row *rows;
+    const char *scores, *text;
+    const Age *ages;
+    PyObject *runners;
+    int causes, suspicions;
+} Columns;
+
+static int is_known(PyObject *runners, uint64_t runner) {
+    PyObject *key = PyLong_FromUnsignedLongLong(runner);
+    int found = key ? PyDict_Contains(runners, key) : -1;
+    Py_XDECREF(key);
+    if (found < 0)
+        PyErr_Clear();
+    return found > 0;
+}
+
+/* How many of the part's rows are later draws, or -1 if it is malformed. */
+static Py_ssize_t check(const Rows *self, const Head *head, const Columns *part) {
+    Py_ssize_t later_rows = 0;
+    uint64_t text_bytes = 0;
+    int fits = head->metrics == self->metrics && part->causes <= MAX_CODE && part->suspicions <= MAX_CODE;
+    for (size_t at = 0; fits && at < head->rows; at++) {
+        const Row *row = part->rows + at;
+        fits = row->rollout < self->rollouts && row->stage >= GRANTED && row->stage <= SCORED && row->epoch <= head->epoch &&
+               row->generation <= head->generation && row->cause < part->causes && row->suspect < part->suspicions &&
+               row->cut_short <= 1 && !(row->seconds < 0) && !isinf(row->seconds) &&
+               ((at && row->runner == row[-1].runner) || is_known(part->runners, row->runner));
+        for (Py_ssize_t metric = 0; row->stage == SCORED && metric < self->metrics; metric++) {
+            double score;
+            memcpy(&score, part->scores + at * score_bytes(self) + 8 * metric, 8);
+            fits &= !(score < self->ranges[2 * metric] || score > self->ranges[2 * metric + 1]);
+        }
+        later_rows += row->draw > 0, text_bytes += row->uri_bytes + row->trace_bytes;
+    }
+    for (size_t at = 0; fits && at < head->ages; at++)
+        fits = part->ages[at].rollout < self->rollouts && part->ages[at].seconds >= 0 && !isinf(part->ages[at].seconds);
+    return fits && text_bytes == head->text_bytes ? later_rows : -1;
+}
+
+static int place_part(Rows *self, const Head *head, const Columns *part) {
+    Py_ssize_t later_rows = check(self, head, part);
+    if (later_rows < 0)
+        return MALFORMED;
+    if (head->rows && !make_room(self, later_rows, head->text_bytes))
+        return NO_MEMORY;
+    const char *text = part->text;
+    for (size_t at = 0; at < head->rows; at++) {
+        if (at + 8 < head->rows)
+            __builtin_prefetch(first_of(self, part->rows[at + 8].rollout), 1);
+        merge(self, part->rows[at], part->scores + at * score_bytes(self), text);
+        text += part->rows[at].uri_bytes + part->rows[at].trace_bytes;
+    }
+    for (size_t at = 0; self->marks && at < head->ages; at++) {
+        if (at + 8 < head->ages)
+            __builtin_prefetch(first_of(self, part->ages[at + 8].rollout), 1);
+        Age age = part->ages[at];
+        Cell *cell = find(self, age.rollout, age.draw, 0);
+        if (cell && cell->stage == GRANTED && !(cell->seconds >= age.seconds))
+            cell->seconds = age.seconds + 0.0f;
+    }
+    return PLACED;
+}
+
+static PyObject *place(PyObject *module, PyObject *arguments) {
+    PyObject *tables;
+    const char *heads, *rows, *ages;
+    Py_ssize_t head_bytes, sizes[4];
+    Columns part;
+    if (!PyArg_ParseTuple(arguments, "O!y#y#y#y#y#O!ii", &PyTuple_Type, &tables, &heads, &head_bytes, &rows, sizes, &part.scores,
+                          sizes + 1, &part.text, sizes + 2, &ages, sizes + 3, &PyDict_Type, &part.runners, &part.causes,
+                          &part.suspicions))
+        return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(tables);
+    int fits = head_bytes == count * (Py_ssize_t)sizeof(Head);
+    for (Py_ssize_t at = 0; fits && at < count; at++) {
+        const Head *head = (const Head *)heads + at;
+        PyObject *table = PyTuple_GET_ITEM(tables, at);
+        sizes[0] -= (Py_ssize_t)head->rows * (Py_ssize_t)sizeof(Row), sizes[1] -= (Py_ssize_t)head->rows * head->metrics * 8;
+        sizes[2] -= head->text_bytes, sizes[3] -= (Py_ssize_t)head->ages * (Py_ssize_t)sizeof(Age);
+        fits = (sizes[0] | sizes[1] | sizes[2] | sizes[3]) >= 0 && (table == Py_None || Py_IS_TYPE(table, &RowsType));
+    }
+    if (!fits || sizes[0] | sizes[1] | sizes[2] | sizes[3])
+        return PyErr_Format(PyExc_ValueError, "the columns of these draws do not fit their heads");
+    PyObject *result = PyBytes_FromStringAndSize(NULL, count * sizeof(Placing));
+    part.rows = (const Row *)rows, part.ages = (const Age *)ages;
+    for (Py_ssize_t at = 0; result && at < count; at++) {
+        const Head *head = (const Head *)heads + at;
+        Placing placing = {.status = SKIPPED};
+        if (PyTuple_GET_ITEM(tables, at) != Py_None) {
+            Rows *self = (Rows *)PyTuple_GET_ITEM(tables, at);
+            Py_ssize_t before = self->changes;
+            int status = place_part(self, head, &part);
+            placing = (Placing){status, self->changes > before, self->count, self->ends, size_bytes(self)};
+        }
+        memcpy(PyBytes_AS_STRING(result) + at * sizeof placing, &placing, sizeof placing);
+        part.rows += head->rows, part.scores += (size_t)head->rows * head->metrics * 8;
+        part.text += head->text_bytes, part.ages += head->ages;
+    }
+    return result;
+}
+
+static PyObject *merge_copy(Rows *self, PyObject *arguments) {
+    const char *rows, *ages;
+    Py_ssize_t sizes[4];
+    Columns part;
+    if (!PyArg_ParseTuple(arguments, "y#y#y#y#O!ii", &rows, sizes, &part.scores, sizes + 1, &part.text, sizes + 2, &ages, sizes + 3,
+                          &PyDict_Type, &part.runners, &part.causes, &part.suspicions))
+        return NULL;
+    Head head = {0, 0, UINT32_MAX, UINT32_MAX, sizes[0] / sizeof(Row), sizes[2], sizes[3] / sizeof(Age), self->metrics};
+    int fits = head.rows * sizeof(Row) == (size_t)sizes[0] && head.rows * score_bytes(self) == (size_t)sizes[1] &&
+               head.text_bytes == sizes[2] && head.ages * sizeof(Age) == (size_t)sizes[3];
+    part.rows = (const Row *)rows, part.ages = (const Age *)ages;
+    int status = fits ? place_part(self, &head, &part) : MALFORMED;
+    if (status == PLACED)
+        Py_RETURN_NONE;
+    return status == NO_MEMORY ? PyErr_NoMemory() : PyErr_Format(PyExc_ValueError, "these draws do not fit their job");
+}
+
+/* Columns that are filled from their ends, since later draws are linked downwards. With no `rows`, it only counts. */
+typedef struct {
+    char *rows, *scores, *text;
+    size_t count, text_bytes;
+    int with_text, with_ages;
+} Output;
+
+static void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw) {
+    size_t size = out->with_text ? text_of(cell) : 0;
+    if (!out->rows) {
+        out->count++, out->text_bytes += size;
+        return;
+    }
+    Row row = row_of(cell, rollout, draw, out->with_ages);
+    if (!out->with_text)
+        row.uri_bytes = row.trace_bytes = 0;
+    memcpy(out->rows + --out->count * sizeof row, &row, sizeof row);
+    memcpy(out->scores + out->count * score_bytes(self), cell->scores, score_bytes(self));
+    memcpy(out->text + (out->text_bytes -= size), self->text.data + cell->text_at, size);
+}
+
+static int walk(const Rows *self, Output *out, const char *numbers, const char *parts, Py_ssize_t count) {
+    for (Py_ssize_t at = count; at--;) {
+        uint32_t rollout;
+        memcpy(&rollout, numbers + 4 * at, 4);
+        if (rollout >= self->rollouts)
+            return 0;
+        int wanted = parts ? parts[at] : FIRST | LATER, marks = self->marks ? self->marks[rollout] : 0;
+        for (uint32_t next = wanted & LATER && marks & HAS_LATER ? self->latest[rollout] : 0; next;) {
+            const Link *link = link_at(self, next);
+            put(self, out, (const Cell *)(link + 1), rollout, link->draw);
+            next = link->next;
+        }
+        if (wanted & FIRST && marks & STAGE)
+            put(self, out, first_of(self, rollout), rollout, 0);
+    }
+    return 1;
+}
+
+static PyObject *gather(Rows *self, PyObject *arguments) {
+    const char *numbers, *parts;
+    Py_ssize_t number_bytes, part_bytes;
+    Output out = {0};
+    if (!PyArg_ParseTuple(arguments, "y#y#pp", &numbers, &number_bytes, &parts, &part_bytes, &out.with_text, &out.with_ages))
+        return NULL;
+    Py_ssize_t count = number_bytes / 4;
+    parts = part_bytes ? parts : NULL;
+    if (number_bytes % 4 || (parts && part_bytes != count) || !walk(self, &out, numbers, parts, count))
+        return PyErr_Format(PyExc_ValueError, "these are not rollouts of this table");
+    PyObject *rows = PyBytes_FromStringAndSize(NULL, out.count * sizeof(Row)), *result = NULL;
+    PyObject *scores = rows ? PyBytes_FromStringAndSize(NULL, out.count * score_bytes(self)) : NULL;
+    PyObject *text = scores ? PyBytes_FromStringAndSize(NULL, out.text_bytes) : NULL;
+    if (text) {
+        out.rows = PyBytes_AS_STRING(rows), out.scores = PyBytes_AS_STRING(scores), out.text = PyBytes_AS_STRING(text);
+        walk(self, &out, numbers, parts, count);
+        result = PyTuple_Pack(3, rows, scores, text);
+    }
+    Py_XDECREF(rows);
+    Py_XDECREF(scores);
+    Py_XDECREF(text);
+    return result;
+}
+
+static PyObject *bytes_of(const Rows *self, const void *data, size_t size) {
+    return PyBytes_FromStringAndSize(self->count ? data : "", self->count ? size : 0);
+}
+
+static PyObject *get_marks(Rows *self, PyObject *none) { return bytes_of(self, self->marks, self->rollouts); }
+static PyObject *get_sums(Rows *self, PyObject *none) { return bytes_of(self, self->sums, 8 * blocks(self)); }
+static PyObject *get_sizes(Rows *self, PyObject *none) { return bytes_of(self, self->sizes, 8 * blocks(self)); }
+static PyObject *get_size_bytes(Rows *self, void *none) { return PyLong_FromLongLong(size_bytes(self)); }
+
+static PyObject *clear(Rows *self, PyObject *none) {
+    release(self);
+    self->changes++;
+    Py_RETURN_NONE;
+}
+
+static PyObject *make(PyTypeObject *type, PyObject *arguments, PyObject *keywords) {
+    Py_ssize_t rollouts, size;
+    const char *ranges;
+    if (!PyArg_ParseTuple(arguments, "ny#", &rollouts, &ranges, &size))
+        return NULL;
+    if (rollouts < 0 || rollouts > UINT32_MAX || !size || size % 16 || size / 16 > MAX_METRICS)
+        return PyErr_Format(PyExc_ValueError, "a table needs its number of rollouts, and a range for each metric");
+    Rows *self = (Rows *)type->tp_alloc(type, 0);
+    if (self && !(self->ranges = PyMem_RawMalloc(size))) {
+        Py_DECREF(self);
+        return PyErr_NoMemory();
+    }
+    if (self)
+        self->rollouts = rollouts, self->metrics = size / 16, memcpy(self->ranges, ranges, size);
+    return (PyObject *)self;
+}
+
+static void destroy(Rows *self) {
+    release(self);
+    PyMem_RawFree(self->ranges);
+    Py_TYPE(self)->tp_free(self);
+}
+
+static PyTypeObject RowsType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "clippool.protocol.reports.draws._rows.Rows",
+    .tp_basicsize = sizeof(Rows),
+    .tp_flags = Py_TPFLAGS_DEFAULT,
+    .tp_new = make,
+    .tp_dealloc = (destructor)destroy,
+    .tp_methods = (PyMethodDef[]){{"merge", (PyCFunction)merge_copy, METH_VARARGS},
+                                  {"gather", (PyCFunction)gather, METH_VARARGS},
+                                  {"marks", (PyCFunction)get_marks, METH_NOARGS},
+                                  {"sums", (PyCFunction)get_sums, METH_NOARGS},
+                                  {"sizes", (PyCFunction)get_sizes, METH_NOARGS},
+                                  {"clear", (PyCFunction)clear, METH_NOARGS},
+                                  {NULL}},
+    .tp_members = (PyMemberDef[]){{"count", T_PYSSIZET, offsetof(Rows, count), READONLY},
+                                  {"changes", T_PYSSIZET, offsetof(Rows, changes), READONLY},
+                                  {"ends", T_PYSSIZET, offsetof(Rows, ends), READONLY},
+                                  {"checksum", T_ULONGLONG, offsetof(Rows, checksum), READONLY},
+                                  {"top_epoch", T_UINT, offsetof(Rows, top_epoch), READONLY},
+                                  {NULL}},
+    .tp_getset = (PyGetSetDef[]){{"size_bytes", (getter)get_size_bytes}, {NULL}},
+};
+
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_rows", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__rows(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && (PyModule_AddType(module, &RowsType) || PyModule_AddIntMacro(module, BLOCK)))
+        Py_CLEAR(module);
+    return module;
+}

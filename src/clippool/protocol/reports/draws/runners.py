@@ -1,0 +1,40 @@
+"""The runners of all the draws that a replica holds. Jobs share them, since a fleet serves many."""
+
+from collections.abc import Iterable, Iterator, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.draws import Runner
+
+MIN_RUNNERS_TO_PRUNE = 50_000
+
+
+class Runners:
+    def __init__(self) -> None:
+        self.by_key: dict[int, Runner] = {}
+        self._kept: dict[int, Runner] | None = None  # by the pruning that is under way
+        self._last_kept = 0
+
+    def add(self, runners: Mapping[int, Runner]) -> None:
+        """Call along with each merge of rows."""
+        self.by_key.update(runners)
+        if self._kept is not None:
+            self._kept.update(runners)
+
+    def of(self, keys: NDArray[np.uint64]) -> dict[int, Runner]:
+        listed = keys.tolist()
+        return dict(zip(listed, map(self.by_key.__getitem__, listed), strict=True))
+
+    def prune(self, in_use: Iterable[NDArray[np.uint64]]) -> Iterator[None]:
+        """Forget the others, if there may be many. It yields after each step, and rows may come meanwhile."""
+        if self._kept is not None or len(self.by_key) <= max(MIN_RUNNERS_TO_PRUNE, 2 * self._last_kept):
+            return
+        kept = self._kept = {}
+        try:
+            for keys in in_use:
+                kept.update(self.of(keys))
+                yield
+            self.by_key, self._last_kept = kept, len(kept)
+        finally:
+            self._kept = None

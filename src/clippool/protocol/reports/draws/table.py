@@ -1,0 +1,276 @@
+"""One replica's table of one job's draws.
+
+`_rows.c` holds the rows: an array with each rollout's first draw, a list of the later ones, and their text.
+Merging is commutative and idempotent, so replicas that have had the same rows hold the same table.
+
+Each block of rollouts has a running checksum. Two replicas compare those `sums`, and send only the blocks
+that differ. An open draw's age is in memory alone: no checksum covers it, and no copy has it.
+"""
+
+import io
+from collections.abc import Iterable, Iterator, Sequence, Set
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.causes import Cause
+from clippool.model.draws import AGE, DRAW, SUSPICIONS, Ages, DrawRows, Draws, Runner, Stage, draw_keys
+from clippool.model.rollouts import Layout
+from clippool.protocol.reports import values
+from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
+from clippool.protocol.reports.draws._rows import BLOCK, Rows
+from clippool.protocol.reports.draws.gates import Gates
+from clippool.protocol.reports.draws.runners import Runners
+from clippool.protocol.reports.draws.voiding import Flags, after_redos, void_rows
+from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.values import RedoDecision
+
+Numbers = NDArray[np.intp]  # of rollouts, ascending
+
+# A rollout's mark is its first draw's stage. It may add that this lacks a score, and that later draws exist.
+STAGE, SHORT, HAS_LATER = 7, 8, 16
+FIRST, LATER = 1, 2  # the parts of a rollout
+PLACED, MALFORMED, NO_MEMORY, SKIPPED = range(4)
+PLACING = np.dtype([(name, "<i8") for name in ("status", "has_changed", "count", "ends", "size_bytes")])
+CODES = len(Cause), len(SUSPICIONS)
+
+
+class Completion(NamedTuple):
+    is_complete: Flags  # by rollout
+    short: Numbers  # the complete rollouts that lack some score
+    short_scores: NDArray[np.float64]
+
+
+def ages_in(rows: DrawRows) -> bytes:
+    """Of the open draws whose `seconds` give one, as AGE."""
+    rows = rows.take((rows["stage"] == int(Stage.GRANTED)).nonzero()[0])
+    ages: Ages = rows[list(AGE.names or ())].compress(~np.isnan(rows["seconds"])).astype(AGE)
+    return ages.tobytes()
+
+
+class DrawTable:
+    def __init__(
+        self,
+        layout: Layout,
+        ranges: Sequence[tuple[float, float]],
+        runners: Runners,
+        gates: Gates,
+        handle: int,
+    ) -> None:
+        self._layout, self._runners, self._gates, self._handle = layout, runners, gates, handle
+        self.metrics, self.rollouts = len(ranges), layout.rollouts
+        self._rows = gates.rows[handle] = Rows(self.rollouts, np.array(ranges, np.float64).tobytes())
+        self.redos: Sequence[RedoDecision] = ()  # its job's own list
+        self.sealed_ages = b""  # as AGE, in order: those that the proposed result shows
+        self._completion: tuple[tuple[int, int], Completion] | None = None
+
+    def close(self) -> None:
+        self._rows.clear()
+        self._gates.clear(self._handle)
+
+    @property
+    def count(self) -> int:
+        return self._rows.count
+
+    @property
+    def changes(self) -> int:
+        return self._rows.changes
+
+    @property
+    def size_bytes(self) -> int:
+        return self._rows.size_bytes
+
+    @property
+    def copy_bytes(self) -> int:
+        """Of all its rows in a `Draws`."""
+        return int(self._lacked_bytes(b"").sum()) if self.count else 0
+
+    @property
+    def promised(self) -> int:
+        return self._gates.promised.item(self._handle)
+
+    def promise(self, epoch: int) -> None:
+        self._gates.promised[self._handle] = max(epoch, self.promised)
+
+    @property
+    def outgrows_charge(self) -> bool:
+        return self.size_bytes > max(self._gates.charged_bytes.item(self._handle), 0)
+
+    def charge(self, size_bytes: int) -> None:
+        self._gates.charged_bytes[self._handle] = size_bytes
+
+    def wake_after(self, ends: int) -> None:
+        """Have its job reviewed at the first change by which so many more draws have ended."""
+        self._gates.wake_at_ends[self._handle] = self._rows.ends + ends
+
+    # Merging
+
+    def merge(self, draws: Draws) -> bool:
+        """Whether that changed it. Raises `ValueError` or `MemoryError`, and takes nothing, if it cannot.
+
+        It promises the rows' epochs too. After a restore, no replica may remember that they were given out.
+        """
+        before = self.changes
+        self._rows.merge(draws.rows, draws.scores, draws.text, b"", dict(draws.runners), *CODES)
+        self._runners.add(draws.runners)
+        self.promise(self._rows.top_epoch)
+        self._gates.count[self._handle], self._gates.size_bytes[self._handle] = self.count, self.size_bytes
+        return self.changes > before
+
+    def merge_ages(self, ages: bytes) -> None:
+        self._rows.merge(b"", b"", b"", ages, {}, *CODES)
+
+    # Copying
+
+    def take(self, numbers: Numbers, parts: bytes = b"", *, with_text: bool = True) -> Draws:
+        """The rows of these rollouts as they came, void ones too. An open one's `seconds` are NaN."""
+        rows, scores, text = self._rows.gather(numbers.astype("<u4").tobytes(), parts, with_text, False)
+        runners = self._runners.of(distinct(np.frombuffer(rows, DRAW)["runner"]))
+        return Draws(rows, scores, text, runners, self.metrics)
+
+    def shown(self, numbers: Numbers, *, with_text: bool = True) -> Draws:
+        """For a reader, with the redos applied."""
+        return after_redos(self.take(numbers, with_text=with_text), self.redos, self._layout.per_shard)
+
+    @property
+    def checksum(self) -> bytes:
+        return self._rows.checksum.to_bytes(8, "little") if self.count else b""
+
+    def sums(self) -> bytes:
+        return self._rows.sums()
+
+    def _lacked_bytes(self, their_sums: bytes) -> NDArray[np.int64]:
+        """By block: the size of its rows, if a replica with those sums has other ones. Else 0."""
+        sizes, sums = np.frombuffer(self._rows.sizes(), np.int64), self.sums()
+        if len(their_sums) != len(sums):
+            return sizes
+        lacked: NDArray[np.int64] = sizes * (np.frombuffer(sums, "<u8") != np.frombuffer(their_sums, "<u8"))
+        return lacked
+
+    def lacked_by(self, their_sums: bytes, first: int = 0, end: int | None = None) -> Numbers:
+        """The rollouts from `first` up to `end` of which a replica with those sums may lack some row."""
+        first, end = max(first, 0), self.rollouts if end is None else min(max(end, 0), self.rollouts)
+        blocks = (
+            first // BLOCK + self._lacked_bytes(their_sums)[first // BLOCK : -(-end // BLOCK)].nonzero()[0]
+        )
+        numbers: Numbers = (blocks[:, None] * BLOCK + np.arange(BLOCK)).ravel()
+        return numbers[numbers.searchsorted(first) : numbers.searchsorted(end)]
+
+    def cuts(self, their_sums: bytes = b"", first: int = 0, slices: int = 1) -> list[int]:
+        """The rollouts after `first` at which to cut those rows, so that each part fills so many slices."""
+        block = max(first, 0) // BLOCK
+        sizes = self._lacked_bytes(their_sums)[block:]
+        later = sizes.nonzero()[0]
+        filled = (sizes.cumsum() - sizes).take(later) // (slices * values.SLICE_BYTES)
+        cuts: list[int] = ((block + later[1:].compress(filled[1:] > filled[:-1])) * BLOCK).tolist()
+        return cuts
+
+    def slices(self, their_sums: bytes = b"") -> Iterator[Numbers]:
+        """All that a replica with those sums may lack, a slice at a time."""
+        edges = [0, *self.cuts(their_sums), self.rollouts]
+        for first, end in pairwise(edges):
+            if len(numbers := self.lacked_by(their_sums, first, end)):
+                yield numbers
+
+    def runner_keys(self) -> Iterator[NDArray[np.uint64]]:
+        for numbers in self.slices():
+            yield np.fromiter(self.take(numbers, with_text=False).runners, np.uint64)
+
+    # Reading
+
+    def _marks(self) -> NDArray[np.uint8]:
+        return np.frombuffer(self._rows.marks(), np.uint8)
+
+    def ages(self) -> bytes:
+        """Of the open draws whose ages it remembers, as AGE and in order."""
+        marks = self._marks()
+        numbers = ((marks == int(Stage.GRANTED)) | (marks >= HAS_LATER)).nonzero()[0].astype("<u4")
+        return ages_in(np.frombuffer(self._rows.gather(numbers.tobytes(), b"", False, True)[0], DRAW))
+
+    def first_scores(self) -> Flags:
+        """By rollout, unless the table is empty: whether its draw 0 is scored, and not void."""
+        are_scored: Flags = self._marks() & STAGE == int(Stage.SCORED)
+        if any(one.request for one in self.redos):
+            numbers = are_scored.nonzero()[0]
+            firsts = self.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
+            are_scored[numbers] = ~void_rows(firsts.array, firsts.runners, self.redos, self._layout.per_shard)
+        return are_scored
+
+    def others(self, first_scores: Flags) -> Draws:
+        """Every row but those."""
+        marks = self._marks()
+        numbers = ((marks >= HAS_LATER) | ((marks > 0) & ~first_scores)).nonzero()[0]
+        return self.take(
+            numbers, np.where(first_scores[numbers], LATER, FIRST | LATER).astype("u1").tobytes()
+        )
+
+    def completion(self) -> Completion:
+        """Of a table that has rows. Only rollouts with later draws or missing scores need a closer look."""
+        as_of = self.changes, len(self.redos)
+        if not self._completion or self._completion[0] != as_of:
+            is_complete, numbers = self.first_scores(), (self._marks() >= SHORT).nonzero()[0]
+            short, scores = numbers[:0], np.zeros((0, self.metrics))
+            if len(numbers):
+                draws = self.shown(numbers, with_text=False)
+                counted = drawn_of(draws.array, STILL_RUNNING).counted
+                complete, scores = (
+                    draws.array["rollout"].take(counted),
+                    draws.score_matrix.take(counted, axis=0),
+                )
+                is_complete[complete], are_short = True, np.isnan(scores).any(axis=1)
+                short, scores = complete[are_short].astype(np.intp), scores[are_short]
+            self._completion = as_of, Completion(is_complete, short, scores)
+        return self._completion[1]
+
+    def bare(self) -> Draws:
+        """All its rows, with no text."""
+        return self.take(np.arange(self.rollouts if self.count else 0), with_text=False)
+
+    def runners(self) -> Iterable[Runner]:
+        return self.bare().runners.values() if self.count else ()
+
+    def swayed_by(self, workers: Set[str]) -> list[Runner]:
+        """These workers' runners that may sway the result, by a scored or lost draw that is not void."""
+        if not self.count:
+            return []
+        draws = self.bare()
+        if not (named := {key: one for key, one in draws.runners.items() if one.name in workers}):
+            return []
+        rows = draws.array
+        rows = rows[
+            np.isin(rows["runner"], np.fromiter(named, np.uint64)) & (rows["stage"] >= int(Stage.LOST))
+        ]
+        keys = rows["runner"][~void_rows(rows, named, self.redos, self._layout.per_shard)]
+        return [named[key] for key in distinct(keys).tolist()]
+
+    # Sealing
+
+    def sealed(self, numbers: Numbers | None = None) -> Draws:
+        """As a result shows them: with the redos applied, and with the `sealed_ages`."""
+        draws = self.shown(np.arange(self.rollouts) if numbers is None else numbers)
+        if not (self.sealed_ages and draws.rows):
+            return draws
+        rows, ages = draws.array.copy(), np.frombuffer(self.sealed_ages, AGE)
+        ages = ages[(ages["rollout"] >= rows["rollout"][0]) & (ages["rollout"] <= rows["rollout"][-1])]
+        keys, aged = draw_keys(rows), draw_keys(ages)
+        places = keys.searchsorted(aged).clip(max=len(keys) - 1)
+        fit = (keys.take(places) == aged) & (rows["stage"].take(places) == int(Stage.GRANTED))
+        rows["seconds"][places[fit]] = ages["seconds"][fit]
+        return replace(draws, rows=rows.tobytes())
+
+    def sealed_in_slices(self) -> Iterator[Draws | None]:
+        """Yields None after each slice, and `sealed` last. Go on only while the table is unchanged."""
+        sizes = [self.count * DRAW.itemsize, self.count * 8 * self.metrics]
+        sizes.append(self.copy_bytes - sum(sizes))
+        columns = [io.BytesIO(bytes(size)) for size in sizes]  # `getvalue` will not copy them
+        runners = dict[int, Runner]()
+        for part in map(self.sealed, self.slices()):
+            for column, data in zip(columns, (part.rows, part.scores, part.text), strict=True):
+                column.write(data)
+            runners.update(part.runners)
+            yield None
+        rows, scores, text = (column.getvalue() for column in columns)
+        yield Draws(rows, scores, text, runners, self.metrics)
