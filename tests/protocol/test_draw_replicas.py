@@ -67,6 +67,14 @@ class Cluster(plain.Cluster):
     def with_job(cls, **spec):
         return super().with_job(**SPEC | spec)
 
+    def _turn(self, name):
+        mail, to_copy = super()._turn(name), self.proposers[name].work.to_copy
+        while to_copy:
+            list((asker := to_copy.pop()).job.table.snapshot_in_slices(self.replicas[name].state.names))
+            asker.on_copied(self.now)
+            mail += super()._turn(name)
+        return mail + (super()._turn(name) if self.replicas[name].out.changed else [])
+
     def write(self, names, rows=(), version=None, **more):
         write = write_of(version or self.map.version, Part(KEY, 1, rows)._replace(**more))
         return [Outcome(*take_write(self.replicas[name], write, self.now).outcomes) for name in names]
