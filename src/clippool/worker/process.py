@@ -10,12 +10,15 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from clippool.client import AsyncClient
+from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid, Unavailable
+from clippool.model.switches import uses_cells
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.agent import Worker
 from clippool.worker.names import claim_name
 from clippool.worker.parity_peers import ParityPeers, address_towards
+from clippool.worker.seated import agent as seated
 from clippool.worker.slots import ProcessRunner
 
 MAX_PROCESSES = 512
@@ -52,34 +55,44 @@ async def serve(
         except msgspec.ValidationError as error:
             raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
     _allow_files(slots)
+    words = f"worker {name!r} runs {' and '.join(tasks)} in {slots} slot{'s' * (slots > 1)}"
+    if uses_cells():
+        link = FleetLink(Access.of(None, None, None))
+        await _run(
+            seated.Worker(link, name, tasks, zone, processes, concurrency, version), lambda: None, words
+        )
+        return
     peers = await ParityPeers.listen(await _own_address(), parity_port)
     async with AsyncClient() as client:
         runner = ProcessRunner(tasks, processes, concurrency)
-        worker = Worker(client, name, tasks, zone, runner, peers, version)
-        running = asyncio.create_task(worker.run())
+        await _run(Worker(client, name, tasks, zone, runner, peers, version), runner.kill, words)
 
-        def exit_now() -> None:
-            runner.kill()
-            running.cancel()
 
-        steps: list[tuple[Callable[[], object], str]] = [
-            (worker.drain, "finishing what is running; signal again to hand it back"),
-            (worker.abandon, "handing back what is running; signal again to drop unsaved scores"),
-            (exit_now, "exiting"),
-        ]
+async def _run(worker: Worker | seated.Worker, kill: Callable[[], None], greeting: str) -> None:
+    running = asyncio.create_task(worker.run())
 
-        def on_signal() -> None:
-            step, words = steps.pop(0) if len(steps) > 1 else steps[0]
-            log.info(words)
-            step()
+    def exit_now() -> None:
+        kill()
+        running.cancel()
 
-        for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, on_signal)
-        log.info("worker %r runs %s in %d slot%s", name, " and ".join(tasks), slots, "s" * (slots > 1))
-        await asyncio.wait([running])
-        if running.cancelled():
-            raise Unavailable("stopped before everything was handed in; other workers will run those shards")
-        running.result()
+    steps: list[tuple[Callable[[], object], str]] = [
+        (worker.drain, "finishing what is running; signal again to hand it back"),
+        (worker.abandon, "handing back what is running; signal again to drop unsaved scores"),
+        (exit_now, "exiting"),
+    ]
+
+    def on_signal() -> None:
+        step, words = steps.pop(0) if len(steps) > 1 else steps[0]
+        log.info(words)
+        step()
+
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, on_signal)
+    log.info("%s", greeting)
+    await asyncio.wait([running])
+    if running.cancelled():
+        raise Unavailable("stopped before everything was handed in; other workers will run those shards")
+    running.result()
 
 
 def _allow_files(slots: int) -> None:

@@ -72,7 +72,7 @@ def log_error(error: BaseException) -> None:
 
 
 def failure_of(error: BaseException) -> Outcome:
-    leaves = _leaves(error)
+    leaves = leaves_of(error)
     if real := [each for each in leaves if not isinstance(each, RetryLater)]:
         log_error(error)
         return Outcome(error=describe(real[0]), cause="error")
@@ -80,8 +80,8 @@ def failure_of(error: BaseException) -> Outcome:
     return Outcome(error=f"the task asked to be run again in {retry_s:g} s", retry_s=float(retry_s))
 
 
-def _leaves(error: BaseException) -> list[BaseException]:
+def leaves_of(error: BaseException) -> list[BaseException]:
     """The errors in a group, such as `asyncio.TaskGroup` raises, or else the error itself."""
     if isinstance(error, BaseExceptionGroup):
-        return [leaf for each in error.exceptions for leaf in _leaves(each)]
+        return [leaf for each in error.exceptions for leaf in leaves_of(each)]
     return [error]

@@ -1,0 +1,41 @@
+"""One draw that a worker holds, from its grant until its receipt."""
+
+import math
+
+from clippool.wire.fleet import Brief
+from clippool.wire.work import DEFAULT_CLEANUP_S
+from clippool.worker.seated.messages import Ended, Grant
+
+
+def cleanup_s_of(brief: Brief) -> float:
+    return DEFAULT_CLEANUP_S if brief.cleanup_s is None else brief.cleanup_s
+
+
+def label_of(brief: Brief, rollout: int) -> str:
+    """
+    >>> label_of(Brief("nightly", seed=0, per_shard=4, params=b"null"), 30)
+    'job nightly, shard 7, rollout 2'
+    """
+    shard, index = divmod(rollout, brief.per_shard)
+    return f"job {brief.id}, shard {shard}, rollout {index}"
+
+
+class Draw:
+    """It *waits* until `started_at`, and then *runs* until it has an `end`."""
+
+    started_at: float | None = None
+    end: Ended | None = None
+    verdict: Ended | None = None  # its end, if that was decided while it ran
+    process = 0  # while none has it
+    uri = ""
+    start_told_in = 0  # a session
+    tell_at = -math.inf  # until then, its end is kept back and it seems to run
+    seconds: float | None = None  # its length, once its end has been told
+    is_hurried = is_recalled = False
+
+    def __init__(self, grant: Grant, brief: Brief, task: str, session: int, seat: int) -> None:
+        self.grant, self.brief, self.task, self.session, self.seat = grant, brief, task, session, seat
+
+    @property
+    def label(self) -> str:
+        return label_of(self.brief, self.grant.rollout)

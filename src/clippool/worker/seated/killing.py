@@ -1,0 +1,26 @@
+"""Ends a task's process with all that it has started. Its rollouts' commands have groups of their own."""
+
+import contextlib
+import os
+import signal
+
+
+def all_pids() -> list[int]:
+    with contextlib.suppress(FileNotFoundError):
+        if os.readlink("/proc/self") == str(os.getpid()):
+            return [int(name) for name in os.listdir("/proc") if name.isdecimal()]
+        return []  # that `/proc` numbers the processes of another namespace
+    import psutil
+
+    pids: list[int] = psutil.pids()
+    return pids
+
+
+def kill_session(leader: int) -> None:
+    """The leader's own group goes last, since it may be the caller's."""
+    for pid in all_pids():
+        with contextlib.suppress(OSError):
+            if os.getsid(pid) == leader and (group := os.getpgid(pid)) != leader:
+                os.killpg(group, signal.SIGKILL)
+    with contextlib.suppress(OSError):
+        os.killpg(leader, signal.SIGKILL)

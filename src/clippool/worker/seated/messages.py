@@ -1,0 +1,107 @@
+"""What passes between a worker's state machine and the processes that run the team's code.
+
+A process gets `Orders` in batches, and starts its waiting grants by itself as slots come free. It writes each
+`Record` to its *journal*, a pipe, before the team's code goes on. Nobody waits on that pipe, so a write wakes
+no one: the worker reads it before each frame, or when the process *rings*. So the worker knows of every start
+and end even if the process then blocks or dies. Times are those of the machine's monotonic clock.
+"""
+
+from msgspec import Struct
+
+from clippool.model.causes import Cause
+from clippool.wire.fleet import Brief, Happened
+
+
+class Grant(Struct, array_like=True, gc=False):
+    id: int  # of the draw, from 1. It is unique within the worker
+    job: int
+    rollout: int
+    draw: int
+    timeout_s: float
+    urgency: int
+    name: str | None
+
+
+class Orders(Struct, omit_defaults=True, gc=False):
+    """All but the grants name draws by id."""
+
+    slots: int | None = None  # how many it may run at once from now on
+    rings_when_idle: bool | None = None  # since another process has grants to spare
+    forgets_jobs: bool = False
+    jobs: dict[int, tuple[str, Brief]] = {}  # the task and brief of each new job, by token
+    grants: list[Grant] = []
+    recalls: list[int] = []
+    stops: list[int] = []
+    hurries: list[int] = []
+
+
+class Loaded(Struct, tag=True, array_like=True, gc=False):
+    """The fingerprint of each task's code, or else why the tasks cannot be loaded."""
+
+    codes: dict[str, str] = {}
+    error: str = ""
+    sources: dict[str, bytes] = {}  # of the team's own modules, by path
+
+
+class Started(Struct, tag=True, array_like=True, gc=False):
+    id: int
+    at: float
+
+
+class Linked(Struct, tag=True, array_like=True, gc=False):
+    id: int
+    uri: str
+
+
+class Ended(Struct, tag=True, array_like=True, gc=False):
+    """A DENIED draw was given back before it began. `signature` is the same for errors of one kind."""
+
+    id: int
+    at: float
+    kind: Happened
+    scores: list[float | None] = []  # by the metrics' sorted names
+    cause: Cause = Cause.NONE
+    trace: str = ""
+    signature: str = ""
+    retry_s: float = 0.0
+    is_doubtful: bool = False  # a signal ended one of its subprocesses
+
+
+class Decided(Struct, tag=True, array_like=True, gc=False):
+    """The draw still runs, but this is its end whatever follows. A stopping one has `cleanup_s` left."""
+
+    end: Ended
+    is_stopping: bool
+
+
+class Signalled(Struct, tag=True, array_like=True, gc=False):
+    """The process has had a SIGTERM."""
+
+    at: float
+
+
+class Spoilt(Struct, tag=True, array_like=True, gc=False):
+    """The process asks to be replaced."""
+
+    why: str
+
+
+Record = Loaded | Started | Linked | Ended | Decided | Signalled | Spoilt
+
+
+class Stalled(Struct, gc=False):
+    """Seen from outside: the process's event loop is blocked, or it is *frozen*, and runs no Python."""
+
+    holder: int  # the draw that does it, or 0 if that is not known
+    is_frozen: bool
+    is_computing: bool
+
+
+class Exited(Struct, gc=False):
+    code: int  # or a signal's number, negated
+    holder: int = 0  # the draw whose code was running then, if no other code was
+    has_strays: bool = False  # threads of rollouts that had ended were still running
+    output: str = ""  # the last that it wrote
+
+
+Event = Record | Stalled | Exited

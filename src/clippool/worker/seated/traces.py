@@ -1,0 +1,42 @@
+"""What a failed draw keeps: its error on one line, its traceback, and the end of its output."""
+
+from clippool.wire.fleet import MAX_TRACE_BYTES
+
+OUTPUT_BYTES = 2048
+OUTPUT_HEADING = "End of its output:"
+_ERROR_BYTES = 2048
+_CUT = "\n[...]\n"
+_CRASH = "Fatal Python error"  # how `faulthandler` begins
+
+
+def trace_of(error: str, traceback: str = "", output: str = "") -> str:
+    """A long traceback loses its middle.
+
+    >>> print(trace_of("ValueError: no\\nanswer", output="step 1\\n"))
+    ValueError: no answer
+    End of its output:
+    step 1
+    """
+    first = _bytes(" ".join(error.splitlines()))[:_ERROR_BYTES]
+    last = _bytes(output.rstrip())[-OUTPUT_BYTES:]
+    last = last and OUTPUT_HEADING.encode() + b"\n" + last
+    middle, room = _bytes(traceback.rstrip()), MAX_TRACE_BYTES - len(first) - len(last) - len(_CUT) - 2
+    if len(middle) > room:
+        middle = middle[: room // 4] + _CUT.encode() + middle[-(room - room // 4) :]
+    return b"\n".join(filter(None, [first, middle, last])).decode(errors="ignore")
+
+
+def overran(limit_s: float) -> str:
+    return f"the rollout gave no score within its rollout_timeout_s of {limit_s:g}"
+
+
+def output_of(label: str, output: str) -> str:
+    """One draw's lines in a dead process's output, and where it crashed. Other lines may be another job's."""
+    before, crash, stack = output.partition(_CRASH)
+    prefix = f"[{label}] "
+    own = [line.removeprefix(prefix) for line in before.splitlines() if line.startswith(prefix)]
+    return "\n".join([*own, crash + stack[: OUTPUT_BYTES // 2]])
+
+
+def _bytes(text: str) -> bytes:
+    return text.encode(errors="replace")
