@@ -1,37 +1,170 @@
-"""The scheduler of one task. It takes up jobs, and deals nothing yet."""
+"""The scheduler of one task. `interface.Scheduler` says how it is driven.
 
-from collections.abc import Mapping
+Each rollout has one open draw at a time, and is granted again only once that draw is denied or lost. So the
+first draw to be granted is the one that counts, and that choice cannot depend on its outcome. A wrong guess
+about a worker or a hang can cost time or width, but cannot hide a bias.
 
-import numpy as np
+`hear` only notes what workers say. A turn decides what follows, and writes it to the `journal`. `answers`
+then sends each order whose changes are saved. Work that reads every draw is done in *sweeps* and *reviews*,
+which come less often as the fleet grows.
+"""
 
+import math
+from collections.abc import Iterable, Mapping
+
+from clippool.cell import (
+    answering,
+    endgame,
+    hangs,
+    hearing,
+    invariants,
+    lengths,
+    listing,
+    loading,
+    matching,
+    sessions,
+    settling,
+    slow,
+    trials,
+    upkeep,
+)
+from clippool.cell.columns import rows_for
+from clippool.cell.dealing import Dealer
+from clippool.cell.frames import Frames
 from clippool.cell.interface import Messages
+from clippool.cell.silence import Silence
+from clippool.cell.state import State
+from clippool.cell.tables import ACTIVE
 from clippool.model.changes import Changes, Loaded, Tokens
+from clippool.model.fleet import Verdict, WorkerStatus
 from clippool.wire.fleet import Hello
+
+QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
+SWEEP_S_PER_DRAW = 5e-7
+MIN_REVIEW_S, REVIEW_S_PER_DRAW, REVIEW_S_PER_GROUP = 0.25, 2.5e-6, 1e-4
 
 
 class Cell:
-    def __init__(self, leader_id: int, now: float) -> None:
+    def __init__(self, leader_id: int, now: float, *, seed: int | None = None) -> None:
         self.leader_id = leader_id
+        self._state = State(leader_id, now, leader_id if seed is None else seed)
+        self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
+        self._turn_at = self._sweep_at = self._review_at = self._now = now
+        self._may_answer = False
 
-    def add(self, job: Loaded, now: float) -> None: ...
+    def add(self, job: Loaded, now: float) -> None:
+        loading.add(self._state, job, now)
+        self._dealer.shares.is_stale, self._turn_at, self._sweep_at = (
+            True,
+            now,
+            min(self._sweep_at, now + QUIET_S),
+        )
 
-    def suspend(self, token: int, now: float) -> None: ...
+    def suspend(self, token: int, now: float) -> None:
+        if self._state.jobs.stage[job := self._job(token)] == ACTIVE:
+            loading.suspend(self._state, job)
+        self._turn_at = now
 
-    def remove(self, token: int, now: float) -> None: ...
+    def remove(self, token: int, now: float) -> None:
+        if self._job(token):
+            loading.remove(self._state, token)
+        self._turn_at, self._may_answer = now, True
 
     def unknown_jobs(self) -> Mapping[int, str]:
-        return {}
+        return {token: ids[0] for token, ids in self._state.unread.items()}
 
-    def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None: ...
+    def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
+        """All that hold. A barred worker gets no more draws, and those that it has are lost."""
+        self._state.eligibility.set_verdicts(verdicts)
+        self._turn_at = now
+
+    def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
+        if not len(frames.links):
+            return
+        state, read = self._state, Frames(frames)
+        self._silence.listen(now)
+        if hellos:
+            sessions.greet(state, frames.links, read, hellos, now)
+        worker, order = sessions.place(state, frames.links, read)
+        if len(order):
+            hearing.hear(state, read, worker, order, now)
+        self._may_answer = True
+        if state.jobs.count:
+            self._turn_at = now
 
     def turn(self, now: float) -> Changes | None:
-        return None
+        self._now = now
+        if now < self._turn_at:
+            return None
+        state = self._state
+        self._silence.listen(now)
+        if state.must_match:
+            matching.match(state, now)
+        if state.eligibility.has_narrowed:
+            upkeep.stop_barred(state, now)
+        settling.settle(state, now)
+        if now >= self._review_at:
+            self._review(now)
+        self._dealer.deal(now)
+        if now >= self._sweep_at and state.draws.count:
+            self._sweep(now)
+        changes, self._may_answer = state.journal.take(now), True
+        has_work = state.jobs.count or state.workers.count
+        self._turn_at = (
+            now if changes else now + (QUIET_S if state.jobs.count else IDLE_S if has_work else math.inf)
+        )
+        return changes
 
-    def on_saved(self, jobs: Tokens, number: int, now: float) -> None: ...
+    def _sweep(self, now: float) -> None:
+        state, dealer = self._state, self._dealer
+        waiting = endgame.waiting_grants(state)
+        dealer.pass_waiting(waiting, now)
+        endgame.recall(state, waiting, dealer.supply, now)
+        endgame.finish(state, bool(dealer.supply.any()), now)
+        self._sweep_at = now + SWEEP_S_PER_DRAW * state.draws.count
+
+    def _review(self, now: float) -> None:
+        state, groups = self._state, 0
+        upkeep.tidy(state)
+        self._silence.review(now)
+        if len((running := lengths.Running.of(state)).rows):
+            groups = lengths.review(state, running)
+        if state.jobs.count:
+            slow.review(state, running, now)
+            hangs.review(state, running, now)
+            trials.review(state, now)
+        self._review_at = now + max(
+            MIN_REVIEW_S, REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups
+        )
+
+    def on_saved(self, jobs: Tokens, number: int, now: float) -> None:
+        self._state.journal.on_saved(rows_for(self._state.job_rows, jobs), number, now)
+        self._may_answer = True
 
     def answers(self, now: float) -> Messages:
-        return Messages(np.zeros(0, np.uint64), np.zeros(0, np.intp), b"")
+        if not self._may_answer:
+            return answering.NO_MESSAGES
+        sent = answering.answers(self._state, now)
+        self._may_answer = bool(self._state.workers.is_unanswered.any())
+        return sent
+
+    def statuses(self, now: float) -> list[WorkerStatus]:
+        return listing.statuses(self._state, now)
+
+    def live_workers(self, token: int, now: float) -> int | None:
+        """How many may run this job, or None if the cell does not have it."""
+        return listing.live_workers(self._state, self._job(token), now)
+
+    def slow_workers(self, token: int, now: float) -> list[str]:
+        return listing.slow_workers(self._state, self._job(token), now)
 
     def waiting_for(self, token: int) -> str | None:
-        """Why this job is given no grants, for its progress."""
-        return "a scheduler that deals rollouts"
+        """What keeps this job from getting grants, if it is not just its turn or a lack of workers."""
+        return listing.waiting_for(self._state, self._job(token), self._now)
+
+    def check(self) -> None:
+        """Raises `AssertionError` if its state breaks a rule."""
+        invariants.check(self._state)
+
+    def _job(self, token: int) -> int:
+        return self._state.job_rows.get(token, 0)

@@ -1,0 +1,181 @@
+"""State in columns: tables whose rows are reused, and arenas that give each owner a range of rows."""
+
+from collections.abc import Mapping
+from itertools import repeat
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from clippool.model.spans import spans
+
+Array = NDArray[Any]
+NO_ROWS: Array = np.zeros(0, np.intp)
+FIRST_ROWS = 4
+SPARSE = 8  # an arena is packed once it uses under one row in so many
+
+
+def column(dtype: DTypeLike, blank: object = 0, width: int = 0) -> Array:
+    """Declares a column in the body of a `Table` or an `Arena`. A row that is not in use holds `blank`."""
+    return np.full((1, width) if width else 1, blank, dtype)
+
+
+class _Columns:
+    def __init__(self) -> None:
+        self._blanks = {name: one for name, one in vars(type(self)).items() if isinstance(one, np.ndarray)}
+        self.capacity = 0
+
+    def _rebuild(self, capacity: int, kept: list[slice]) -> None:
+        """The kept rows come first, and the rest are blank."""
+        for name, blank in self._blanks.items():
+            old, new = getattr(self, name), blank.repeat(capacity, axis=0)
+            if kept:
+                rows = np.concatenate(list(map(old.__getitem__, kept)))
+                new[: len(rows)] = rows
+            setattr(self, name, new)
+        self.capacity = capacity
+
+
+class Table(_Columns):
+    """Row 0 is never in use, so it can stand for "none". Adding rows may replace the columns' arrays."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.count = 0
+        self.shrink()
+
+    def shrink(self) -> None:
+        """Give back its memory, if it is empty."""
+        if not self.count and self.capacity != FIRST_ROWS:
+            self._rebuild(FIRST_ROWS, [])
+            self._free = np.arange(FIRST_ROWS)[::-1].copy()
+
+    def add(self, count: int) -> Array:
+        if (free := self.capacity - 1 - self.count) < count:
+            old = self.capacity
+            self._rebuild(max(old + old // 2, old + count - free), [slice(old)])
+            self._free = np.concatenate([np.arange(self.capacity - 1, old - 1, -1), self._free])
+            free += self.capacity - old
+        self.count += count
+        return self._free[free - count : free][::-1].copy()
+
+    def free(self, rows: Array) -> None:
+        for name, blank in self._blanks.items():
+            getattr(self, name)[rows] = blank
+        free, self.count = self.capacity - 1 - self.count, self.count - len(rows)
+        self._free[free : free + len(rows)] = rows
+
+
+class Arena(_Columns):
+    """Each owner, by its number, has `size` rows from `first`. Ranges move when any owner reserves one."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.first: Array = np.zeros(FIRST_ROWS, np.intp)
+        self.size: Array = np.zeros(FIRST_ROWS, np.intp)
+        self._top = 0
+        self._rebuild(0, [])
+
+    def fit(self, owners: int) -> None:
+        """Call it when the owners' table changes its capacity."""
+        if (more := owners - len(self.size)) != 0:
+            self.first, self.size = (
+                np.pad(one[:owners], (0, max(more, 0))) for one in (self.first, self.size)
+            )
+
+    def reserve(self, owner: int, size: int) -> slice:
+        """Blank rows, in place of those that it had."""
+        self.size[owner] = 0
+        first = self.first[owner] = self._take(size)
+        self.size[owner] = size
+        return slice(first, first + size)
+
+    def resize(self, owners: Array, sizes: Array) -> None:
+        """Their rows are kept, as far as they fit."""
+        firsts = self._take(int(sizes.sum())) + sizes.cumsum() - sizes
+        kept = np.minimum(self.size[owners], sizes)
+        for name in self._blanks:
+            rows = getattr(self, name)
+            rows[spans(firsts, kept)] = rows[spans(self.first[owners], kept)]
+        self.first[owners], self.size[owners] = firsts, sizes
+
+    def rows_of(self, owners: Array) -> Array:
+        return spans(self.first[owners], self.size[owners])
+
+    def shrink(self) -> None:
+        if SPARSE * self.size.sum() < self.capacity:
+            self._pack(0)
+
+    def _take(self, size: int) -> int:
+        if self._top + size > self.capacity:
+            self._pack(size)
+        self._top += size
+        return self._top - size
+
+    def _pack(self, more: int) -> None:
+        owners = self.size.nonzero()[0]
+        firsts, sizes = self.first[owners], self.size[owners]
+        self._top = int(sizes.sum())
+        self._rebuild(2 * self._top + more, list(map(slice, firsts.tolist(), (firsts + sizes).tolist())))
+        self.first[owners] = sizes.cumsum() - sizes
+
+
+def where(flags: Array) -> Array:
+    return flags.nonzero()[0]
+
+
+def rows_for(index: Mapping[int, int], keys: Array) -> Array:
+    """The row of each key, or 0."""
+    return np.fromiter(map(index.get, keys.tolist(), repeat(0)), np.intp, len(keys))
+
+
+def cut(data: bytes, firsts: Array, sizes: Array) -> list[bytes]:
+    return list(map(data.__getitem__, map(slice, firsts.tolist(), (firsts + sizes).tolist())))
+
+
+def objects(items: list[Any]) -> Array:
+    return np.fromiter(items, object, len(items))
+
+
+def sizes_of(items: list[bytes]) -> Array:
+    return np.fromiter(map(len, items), np.intp, len(items))
+
+
+def totals(owners: Array, values: Array, count: int) -> Array:
+    """The sum of each owner's whole numbers."""
+    return np.bincount(owners, values, count).astype(np.intp)
+
+
+def are_first(ordered: Array) -> Array:
+    """Whether each is the first of its run of equal values."""
+    flags = np.ones(len(ordered), bool)
+    flags[1:] = ordered[1:] != ordered[:-1]
+    return flags
+
+
+def before(ordered: Array, values: Array) -> Array:
+    """For each item, the sum of the earlier values in its run of equal keys.
+
+    >>> before(np.array([4, 4, 4, 9, 9]), np.array([1, 2, 3, 4, 5])).tolist()
+    [0, 1, 3, 0, 4]
+    """
+    sums: Array = values.cumsum() - values
+    sums -= np.maximum.accumulate(sums * are_first(ordered))
+    return sums
+
+
+def ranks(ordered: Array) -> Array:
+    """Each item's place in its run of equal keys."""
+    return before(ordered, np.ones(len(ordered), np.intp))
+
+
+def distinct(values: Array) -> Array:
+    ordered = np.sort(values)
+    kept: Array = ordered[are_first(ordered)]
+    return kept
+
+
+def grouped(rows: Array, keys: Array) -> Array:
+    """The rows in the order of their keys."""
+    ordered: Array = rows[keys.argsort(kind="stable")]
+    return ordered

@@ -1,0 +1,164 @@
+"""Grants rollouts to the workers that have room. Which rollout goes to which of them is random."""
+
+import numpy as np
+
+from clippool.cell import ending, retries
+from clippool.cell.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
+from clippool.cell.shares import Shares, apportion
+from clippool.cell.state import State
+from clippool.cell.tables import GROUP_SHIFT, OPEN
+from clippool.model.draws import Stage
+from clippool.wire.fleet import MAX_SEATS, Do
+from clippool.wire.work import MAX_BEAT_S
+
+MAX_GRANTS = 10_000  # of a turn
+BEHIND_S = 0.5  # a leader that reads frames later than this fills no spare seats, and grants ever less
+MISSED_S = 2.5 * MAX_BEAT_S  # a worker that has been silent for longer gets no grants
+USUAL, SOON, FIRST = range(
+    3
+)  # urgencies: the second is a rerun's or a small job's, and the third by priority
+
+
+def are_present(state: State) -> Array:
+    """By worker: whether a grant would reach it."""
+    workers = state.workers
+    flags: Array = (
+        workers.is_linked & (workers.listened_s > state.listened_s - MISSED_S) & (workers.slots > 0)
+    )
+    return flags
+
+
+def are_sound(state: State) -> Array:
+    """By worker: whether it may be given draws that count."""
+    flags: Array = are_present(state) & (state.workers.slowness == 1) & ~state.workers.is_failing
+    return flags
+
+
+class Dealer:
+    def __init__(self, state: State) -> None:
+        self._state, self.shares = state, Shares(state)
+        self.supply = NO_ROWS  # by job: what it could still be granted after the last deal
+        self._reruns, self._budget = NO_ROWS, 0
+
+    def deal(self, now: float) -> None:
+        state, jobs, workers = self._state, self._state.jobs, self._state.workers
+        if (are_stuck := state.journal.are_stuck(now)).any():
+            self._withdraw(are_stuck, now)
+        due = retries.due_reruns(state, now)
+        self._reruns = grouped(due, state.draws.job[due])
+        waiting = state.decks.size + np.bincount(state.draws.job[due], minlength=jobs.capacity)
+        self.supply = np.maximum(np.minimum(waiting, jobs.max_running - jobs.busy), 0)
+        self.supply *= ~(are_stuck | jobs.is_out) & (jobs.rests_until <= now)
+        self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
+        if self.supply.any():
+            target = workers.target if state.lag_s <= BEHIND_S else workers.slots
+            self.fill(np.maximum(target - workers.busy, 0) * are_sound(state), self.supply > 0, now)
+
+    def fill(self, room: Array, are_wanted: Array, now: float) -> None:
+        """Deal the wanted jobs to so many seats of each worker."""
+        state, kinds, audiences = self._state, self._state.workers.kind, self._state.jobs.audience
+        takers, matrix = where(room), state.eligibility.matrix
+        if not len(takers):
+            return
+        # Kinds that may run the same waiting jobs are dealt to together. Those with least choice go first.
+        wanted, pools = np.bincount(audiences, are_wanted, matrix.shape[1]) > 0, dict[bytes, list[int]]()
+        for kind in distinct(kinds[takers]).tolist():
+            pools.setdefault((matrix[kind] & wanted).tobytes(), []).append(kind)
+        for choice, pool in sorted(pools.items(), key=lambda one: one[0].count(1)):
+            own = takers if len(pools) == 1 else takers[np.isin(kinds[takers], pool)]
+            supply = self.supply * (np.frombuffer(choice, bool)[audiences] & are_wanted)
+            seats = np.minimum(room[own], self._free_seats(own))
+            if count := int(min(supply.sum(), seats.sum(), self._budget)):
+                served, counts, are_small = self.shares.split(supply, count)
+                self._budget -= (count := int(counts.sum()))
+                self._grant(served, counts, are_small, self._spread(own, seats, count), now)
+
+    def _free_seats(self, workers: Array) -> Array:
+        """Ends that await their receipts hold seats too, but only a large range can run out."""
+        state, free = self._state, np.full(len(workers), MAX_SEATS // 2)
+        if len(large := where(state.seats.size[workers] > MAX_SEATS // 4)):
+            held = np.bincount(state.draws.worker, minlength=state.workers.capacity)
+            free[large] = np.maximum(MAX_SEATS - held[workers[large]], 0)
+        return free
+
+    def _spread(self, workers: Array, seats: Array, count: int) -> Array:
+        """A worker for each of so many grants, in random order. Idle slots are filled before spare seats."""
+        state, given = self._state, seats
+        if count < seats.sum():
+            idle = (state.workers.slots[workers] - state.workers.busy[workers]).clip(0, seats)
+            if count <= idle.sum():
+                given = apportion(idle, count, state.random.random())
+            else:
+                given = idle + apportion(seats - idle, count - int(idle.sum()), state.random.random())
+        return state.random.permutation(workers.repeat(given))
+
+    def _grant(self, served: Array, counts: Array, are_small: Array, worker: Array, now: float) -> None:
+        """A job's reruns go before its deck."""
+        state, draws, jobs, decks = self._state, self._state.draws, self._state.jobs, self._state.decks
+        self.supply[served] -= counts
+        job, urgency = (
+            served.repeat(counts),
+            np.where(self.are_passing()[served], FIRST, are_small * SOON).repeat(counts),
+        )
+        rank, rows = ranks(job), np.zeros(len(job), np.intp)
+        if len(self._reruns):
+            queued = draws.job[self._reruns]
+            first = queued.searchsorted(job)
+            reruns = queued.searchsorted(job, "right") - first
+            again = where(rank < reruns)
+            rows[again] = self._reruns[taken := first[again] + rank[again]]
+            self._reruns, rank = np.delete(self._reruns, taken), rank - reruns
+            urgency[again] = np.maximum(urgency[again], SOON)
+            has_others = np.count_nonzero(are_sound(state)) > 1
+            is_kept = np.ones(len(job), bool)
+            is_kept[again] = retries.may_run_on(state, rows[again], worker[again], bool(has_others), now)
+            job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
+        fresh = where(rank >= 0)
+        cards = decks.card[decks.first[job[fresh]] + rank[fresh]]
+        dealt = np.bincount(job[fresh], minlength=jobs.capacity)
+        decks.first += dealt
+        decks.size -= dealt
+        new = rows[fresh] = draws.add(len(fresh))
+        draws.job[new], draws.group[new] = job[fresh], cards >> GROUP_SHIFT
+        draws.rollout[new] = cards & (1 << GROUP_SHIFT) - 1
+        if len(rows):
+            draws.phase[rows], draws.owed[rows], draws.urgency[rows], draws.at[rows] = (
+                OPEN,
+                Do.GRANT,
+                urgency,
+                now,
+            )
+            draws.session[rows], draws.generation[rows] = state.workers.session[worker], jobs.generation[job]
+            draws.rerun[rows], draws.loser[rows], draws.is_aged[rows] = draws.draw[rows] + 1, 0, True
+            state.occupy(rows, worker)
+            state.journal.write(rows, Stage.GRANTED)
+
+    def are_passing(self) -> Array:
+        """By job: whether its owner has a busy job of lower priority."""
+        jobs = self._state.jobs
+        busy = where(jobs.busy * jobs.audience)
+        lowest = np.full(len(self._state.eligibility.owners) + 1, np.iinfo(np.intp).max)
+        np.minimum.at(lowest, jobs.owner[busy], jobs.priority[busy])
+        flags: Array = jobs.priority > lowest[jobs.owner]
+        return flags
+
+    def pass_waiting(self, waiting: Array, now: float) -> None:
+        """An urgent job gets the next free slot: it is dealt seats beside its owner's less urgent grants."""
+        state, draws, jobs = self._state, self._state.draws, self._state.jobs
+        urgent = where((self.supply > 0) & self.are_passing())
+        if len(urgent):
+            highest = np.full(len(state.eligibility.owners) + 1, np.iinfo(np.intp).min)
+            np.maximum.at(highest, jobs.owner[urgent], jobs.priority[urgent])
+            job, workers = draws.job[waiting], state.workers
+            passed = totals(
+                draws.worker[waiting], jobs.priority[job] < highest[jobs.owner[job]], workers.capacity
+            )
+            room = (workers.target - workers.busy + passed).clip(0, passed) * are_sound(state)
+            self.fill(room, (self.supply > 0) & (jobs.priority == highest[jobs.owner]), now)
+
+    def _withdraw(self, are_stuck: Array, now: float) -> None:
+        """A job that cannot save must not keep seats from the others. These grants were never sent."""
+        draws = self._state.draws
+        rows = where(draws.owed == Do.GRANT.value)
+        rows = rows[are_stuck[draws.job[rows]] & (draws.phase[rows] == OPEN)]
+        ending.deny(self._state, rows, now)

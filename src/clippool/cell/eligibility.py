@@ -1,0 +1,110 @@
+"""Which workers may run which jobs.
+
+Workers that no rule tells apart are of one *kind*, and such jobs have one *audience*. Both are few, so the
+rules are plain Python, and their answers are a small matrix. A new rule adds a field to `Terms` or `Traits`.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.cell.columns import Array, where
+from clippool.cell.tables import ACTIVE, JobTable, WorkerTable
+from clippool.model.fleet import Subject, Verdict
+from clippool.model.scopes import barred_from, is_barred
+from clippool.model.tokens import may_report
+
+STALE_CLASSES = 16  # the kinds and audiences that may pile up beyond twice those in use
+
+
+class Terms(NamedTuple):
+    """What a job asks of its workers."""
+
+    owner: str | None
+    version: str | None
+    without: frozenset[str]
+
+
+class Traits(NamedTuple):
+    """A worker's. It has its `name` only if some rule names it."""
+
+    team: str | None
+    version: str | None
+    runs_rollouts: bool
+    name: str
+
+
+class Eligibility:
+    """Kind 0 is that of a worker that has sent no `Hello`, and audience 0 that of an inactive job."""
+
+    def __init__(self, jobs: JobTable, workers: WorkerTable) -> None:
+        self._jobs, self._workers = jobs, workers
+        self.verdicts: dict[Subject, Verdict] = {}
+        self.has_narrowed = False  # some worker may hold draws that it may no longer run
+        self._matrix: Array | None = None
+        self._renumber()
+
+    @property
+    def matrix(self) -> Array:
+        """By kind and audience."""
+        if self._matrix is None:
+            self._matrix = np.zeros((len(self._kinds) + 1, len(self._audiences) + 1), bool)
+            for terms, audience in self._audiences.items():
+                barred = barred_from(terms.owner, self.verdicts)
+                self._matrix[1:, audience] = [_admits(terms, barred, one) for one in self._kinds]
+        return self._matrix
+
+    def add_job(self, job: int) -> None:
+        terms = self._jobs.terms[job]
+        self.has_narrowed |= bool(terms.without or self.verdicts)
+        if terms.without <= self._named:
+            self._number_job(job)
+        else:
+            self._renumber()
+
+    def add_worker(self, worker: int) -> None:
+        info = self._workers.info[worker]
+        name = info.name if info.name in self._named else ""
+        self.has_narrowed |= bool(name)
+        if (traits := Traits(info.team, info.task_version, info.form == "rollout", name)) not in self._kinds:
+            self._kinds[traits], self._matrix = len(self._kinds) + 1, None
+        self._workers.kind[worker] = self._kinds[traits]
+
+    def set_verdicts(self, verdicts: Iterable[Verdict]) -> None:
+        self.verdicts = {(one.worker, one.team): one for one in verdicts}
+        self._renumber()
+
+    def tidy(self) -> None:
+        if len(self._kinds) + len(self._audiences) > 2 * self._in_use + STALE_CLASSES:
+            self._renumber()
+
+    def _number_job(self, job: int) -> None:
+        if (terms := self._jobs.terms[job]) not in self._audiences:
+            self._audiences[terms], self._matrix = len(self._audiences) + 1, None
+        self._jobs.audience[job] = self._audiences[terms]
+        self._jobs.owner[job] = self.owners.setdefault(terms.owner, len(self.owners))
+
+    def _renumber(self) -> None:
+        jobs = where(self._jobs.stage == ACTIVE)
+        self._named = {name for name, _ in self.verdicts}.union(*(t.without for t in self._jobs.terms[jobs]))
+        self._kinds: dict[Traits, int] = {}
+        self._audiences: dict[Terms, int] = {}
+        self.owners: dict[str | None, int] = {}
+        self._matrix = None
+        self._jobs.audience[:] = self._jobs.owner[:] = 0
+        for job in jobs.tolist():
+            self._number_job(job)
+        for worker in where(self._workers.kind).tolist():
+            self.add_worker(worker)
+        self._in_use = len(self._kinds) + len(self._audiences)
+
+
+def _admits(terms: Terms, barred: frozenset[Subject], worker: Traits) -> bool:
+    return (
+        worker.runs_rollouts
+        and terms.version in (None, worker.version)
+        and may_report(worker.team, terms.owner)
+        and worker.name not in terms.without
+        and not is_barred(barred, terms.owner, worker.name, worker.team)
+    )

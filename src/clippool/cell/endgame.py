@@ -1,0 +1,103 @@
+"""Keeps a job's last draws from holding it up.
+
+Nothing here chooses between outcomes. It moves grants that have not begun, asks for the last ends at once,
+and gives up draws openly, as lost.
+"""
+
+import numpy as np
+
+from clippool.cell import ending, pace
+from clippool.cell.columns import Array, grouped, ranks, totals, where
+from clippool.cell.dealing import are_sound
+from clippool.cell.state import State
+from clippool.cell.tables import OPEN
+from clippool.model.causes import Cause
+from clippool.wire.fleet import Do, Happened
+
+LAST_DRAWS, LAST_DRAWS_WITH_BACKLOG = 64, 16  # of a job, whose ends are told at once
+STALE_LEADS, STALE_S = 4, 2.0  # a grant that has waited for so many lead times, and so much more, is stale
+OVERDUE, MIN_OVERDUE_S = 2, 1.0  # the first is times the 99th percentile of the group's finished draws
+MAX_SHIFT = 0.25  # standard errors
+
+
+def waiting_grants(state: State) -> Array:
+    """Those that have not been heard to start."""
+    return where((state.draws.phase == OPEN) & (state.draws.told == 0))
+
+
+def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
+    """Ask for grants back: for idle slots elsewhere, or if their workers will not soon start them."""
+    draws, jobs, workers, matrix = state.draws, state.jobs, state.workers, state.eligibility.matrix
+    asked = waiting[draws.is_recalled[waiting]]
+    rows = waiting[~draws.is_recalled[waiting] & (draws.owed[waiting] == 0)]
+    if not len(rows):
+        return
+    is_sound = are_sound(state)
+    busy = workers.busy - np.bincount(draws.worker[asked], minlength=workers.capacity)
+    # A worker starts its most urgent grants first, and then its earliest. So these are from its last.
+    rows = rows[np.lexsort((-draws.at[rows], draws.urgency[rows], draws.worker[rows]))]
+    worker, waited_s = draws.worker[rows], now - draws.at[rows]
+    ahead = busy[worker] - 1 - ranks(worker)  # the draws that have or get a slot before it
+    has_no_slot, stale_s = ahead >= workers.slots[worker], STALE_LEADS * pace.lead_s(state) + STALE_S
+    is_wanted = has_no_slot & ~is_sound[worker]
+    is_wanted |= has_no_slot & (waited_s > stale_s + pace.mean_s(state) * (ahead < workers.target[worker]))
+
+    idle = totals(workers.kind, np.maximum(workers.slots - workers.busy, 0) * is_sound, len(matrix)) @ matrix
+    idle -= np.bincount(jobs.audience[draws.job[asked]], minlength=len(idle))
+    if len(at := where(has_no_slot & ~is_wanted & (idle[jobs.audience[draws.job[rows]]] > 0))):
+        at = at[supply[draws.job[rows[at]]] == 0]
+        audience = jobs.audience[draws.job[rows[at]]]
+        order = np.lexsort((-ahead[at] / np.maximum(workers.slots[worker[at]], 1), audience))
+        is_wanted[at[order]] = ranks(audience[order]) < idle[audience[order]]
+    draws.owed[rows[is_wanted]], draws.is_recalled[rows[is_wanted]] = Do.RECALL, True
+
+
+def finish(state: State, has_backlog: bool, now: float) -> None:
+    """Hurry each job's last draws, and close without them if it can."""
+    draws, jobs = state.draws, state.jobs
+    is_dealt = (jobs.left > 0) & (state.decks.size == 0)
+    is_last = is_dealt & (jobs.left <= (LAST_DRAWS_WITH_BACKLOG if has_backlog else LAST_DRAWS))
+    # No scores scatter by more than half of their range.
+    may_spare = is_dealt & (jobs.left < MAX_SHIFT * np.sqrt(jobs.size) / 2) & (jobs.left != jobs.unspared)
+    if not (is_ending := is_last | may_spare).any():
+        return
+    rows = where(is_ending[draws.job])
+    rows = rows[draws.phase[rows] == OPEN]
+    job, owed = draws.job[rows], draws.owed[rows]
+    hurried = rows[is_last[job] & ~draws.is_hurried[rows] & (owed != Do.RECALL.value)]
+    draws.is_hurried[hurried], draws.owed[hurried[draws.owed[hurried] == 0]] = True, Do.HURRY
+
+    rows = rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)]
+    ages_s = draws.age[rows] / state.workers.slowness[draws.worker[rows]]
+    rows = rows[ages_s > np.maximum(OVERDUE * state.groups.p99_s[state.group_rows(rows)], MIN_OVERDUE_S)]
+    rows = grouped(rows, draws.job[rows])
+    for one in where(
+        may_spare & (np.bincount(draws.job[rows], minlength=jobs.capacity) == jobs.left)
+    ).tolist():
+        own = rows[draws.job[rows] == one]
+        if _can_spare(state, one, draws.group[own]):
+            ending.give_up(state, ending.lose(state, own, Cause.OVERDUE, now))
+        else:
+            jobs.unspared[one] = len(own)
+
+
+def _can_spare(state: State, job: int, unknown: Array) -> bool:
+    """Whether unknown draws of these groups could hardly move any metric, there or in the whole job.
+
+    The standard error is that of independent rollouts. Tasks that differ only make the true one larger.
+    """
+    moments, spec, size = state.moments, state.jobs.spec[job], state.jobs.size[job]
+    own, shape = moments.rows_of(np.array([job])), (-1, state.jobs.metrics[job])
+    count, total, squares, blanks = (
+        np.vstack([parts := one[own].reshape(shape), parts.sum(0)])
+        for one in (moments.count, moments.total, moments.squares, moments.blanks)
+    )
+    ranges = [(spec.metric_ranges or {})[name] for name in spec.metric_names] or [spec.value_range]
+    if spec.close == "hold" or not (all(ranges) or state.jobs.is_pass_fail[job]):
+        return False
+    if size - blanks[-1].max() - len(unknown) < spec.min_coverage * size:
+        return False
+    missing = np.append(np.bincount(unknown, minlength=len(count) - 1), len(unknown))[:, None]
+    spread = np.sqrt(np.maximum(squares - total**2 / np.maximum(count, 1), 0))  # the error, times the count
+    widths = np.array([one[1] - one[0] if one else 1 for one in ranges])
+    return bool(((missing == 0) | (missing * widths < MAX_SHIFT * spread)).all())

@@ -1,0 +1,63 @@
+"""What holds of a cell's state between any two calls. It is slow, and is meant for tests."""
+
+import numpy as np
+
+from clippool.cell.columns import Array, totals, where
+from clippool.cell.state import State
+from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, GROUP_SHIFT, LISTED, NO_SEAT, OPEN, QUEUED, TRIAL
+from clippool.wire.fleet import MAX_SEATS, Do, Happened
+
+
+def check(state: State) -> None:
+    draws, jobs, workers, seats = state.draws, state.jobs, state.workers, state.seats
+    phase, is_seated, is_unsent = draws.phase, draws.seat != NO_SEAT, draws.owed == Do.GRANT.value
+    is_awaited = np.isin(phase, (QUEUED, LISTED, OPEN))
+    seated, is_granted = where(is_seated), (phase == OPEN) | (phase == TRIAL)
+    places = seats.first[draws.worker[seated]] + draws.seat[seated]
+    rules: dict[str, bool | np.bool_ | Array] = {
+        "the rows in use are counted": draws.count == np.count_nonzero(phase),
+        "jobs and workers are indexed": (jobs.count, workers.count)
+        == (len(state.job_rows), len(state.worker_rows)),
+        "each draw has a job": (jobs.stage[draws.job] > 0) == (phase > 0),
+        "each draw but a queued one has a worker": (workers.key[draws.worker] > 0) == (phase > QUEUED),
+        "only an active job awaits draws": jobs.stage[draws.job[is_awaited | is_granted]] == ACTIVE,
+        "a job's `left` is its deck and its awaited draws": (
+            jobs.left == state.decks.size + totals(draws.job, is_awaited, jobs.capacity)
+        ),
+        "a job's busy draws are counted": jobs.busy == totals(draws.job, draws.is_busy, jobs.capacity),
+        "a worker's busy draws are counted": workers.busy
+        == totals(draws.worker, draws.is_busy, workers.capacity),
+        "a draw that has ended is not busy": ~(draws.is_busy & (draws.told > Happened.STARTED.value)),
+        "a draw has a seat once its grant is sent": (
+            is_seated == (np.isin(phase, (CLAIMED, ENDED)) | is_granted & ~is_unsent)
+        ),
+        "a seat names its draw": (seats.draw[places] == seated) & (draws.seat[seated] < MAX_SEATS),
+        "no other seat is taken": len(state.seated(where(seats.size))) == len(seated),
+        "a seat is freed only after its end is told": draws.told[draws.owed == Do.FORGET.value] > 1,
+        "only a draw that the table does not await is stopped or forgotten": (
+            phase[np.isin(draws.owed, (Do.STOP, Do.FORGET))] == ENDED
+        ),
+        "an unsent grant is of its worker's session": (
+            draws.session[is_unsent] == workers.session[draws.worker[is_unsent]]
+        ),
+        "each session has its link": state.link_rows
+        == dict(
+            zip(workers.link[workers.is_linked].tolist(), where(workers.is_linked).tolist(), strict=True)
+        ),
+        "a rollout has one next draw at most": _are_distinct(_next_draws(state)),
+    }
+    if broken := [rule for rule, holds in rules.items() if not np.all(holds)]:
+        raise AssertionError(f"a cell's state breaks these rules: {'; '.join(broken)}")
+
+
+def _next_draws(state: State) -> Array:
+    """The job and rollout of each card, each queued rerun, and each open draw that may need one."""
+    draws, decks = state.draws, state.decks
+    rows = where((draws.phase == QUEUED) | np.isin(draws.phase, (LISTED, OPEN)) & (draws.rerun > 0))
+    jobs = np.arange(len(decks.size))
+    cards = jobs.repeat(decks.size) << 32 | decks.card[decks.rows_of(jobs)] & (1 << GROUP_SHIFT) - 1
+    return np.concatenate([draws.job[rows] << 32 | draws.rollout[rows], cards])
+
+
+def _are_distinct(values: Array) -> bool:
+    return bool(np.diff(np.sort(values)).all())

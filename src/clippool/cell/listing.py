@@ -1,0 +1,92 @@
+"""What a cell tells people: its workers, and what a job waits for."""
+
+import numpy as np
+
+from clippool.cell import slow
+from clippool.cell.columns import Array, where
+from clippool.cell.lengths import Running
+from clippool.cell.silence import LEASE_S
+from clippool.cell.state import State
+from clippool.cell.tables import ACTIVE
+from clippool.model.fleet import Standing, WorkerStatus
+
+NEW_SHARDS = 50
+TIMED_DRAWS = 8  # before a worker's speed is given
+
+
+def _are_live(state: State, now: float) -> Array:
+    workers = state.workers
+    flags: Array = (workers.heard_at > now - LEASE_S - state.lag_s) & ~workers.has_left & (workers.fate == 0)
+    return flags
+
+
+def statuses(state: State, now: float) -> list[WorkerStatus]:
+    """Of the latest run of each worker."""
+    workers, is_live, found = (
+        state.workers,
+        _are_live(state, now),
+        dict[tuple[str, str | None], WorkerStatus](),
+    )
+    own = where(workers.kind)
+    speeds = np.full(len(own), np.nan)
+    if (is_timed := (workers.finished[own] >= TIMED_DRAWS) & (workers.expected[own, 0] > 0)).any():
+        slownesses = slow.slownesses(state, own[is_timed], Running.of(state))
+        speeds[is_timed] = np.median(slownesses) / slownesses
+    speeds = np.where(workers.slowness[own] > 1, 1 / workers.slowness[own], speeds)
+    order = workers.heard_at[own].argsort()
+    for worker, speed in zip(own[order].tolist(), speeds[order].tolist(), strict=True):
+        info, verdicts = workers.info[worker], state.eligibility.verdicts
+        verdict = verdicts.get((info.name, None)) or verdicts.get((info.name, info.team))
+        found[info.name, info.team] = WorkerStatus(
+            name=info.name,
+            task=info.task,
+            standing=verdict.kind if verdict else _standing(state, worker),
+            live=is_live.item(worker),
+            slots=info.slots,
+            zone=info.zone,
+            task_version=info.task_version,
+            shards=int(workers.shards[worker] + 1e-6),
+            failures=workers.failures.item(worker),
+            speed=round(speed, 3) if speed == speed else None,
+            reason=verdict.reason if verdict else None,
+            team=info.team,
+        )
+    return list(found.values())
+
+
+def _standing(state: State, worker: int) -> Standing:
+    workers = state.workers
+    if workers.slowness[worker] > 1:
+        return "slow"
+    return (
+        "failing" if workers.is_failing[worker] else "new" if workers.shards[worker] < NEW_SHARDS else "good"
+    )
+
+
+def _are_able(state: State, job: int, now: float) -> Array:
+    flags: Array = (
+        _are_live(state, now) & state.eligibility.matrix[state.workers.kind, state.jobs.audience[job]]
+    )
+    return flags
+
+
+def live_workers(state: State, job: int, now: float) -> int | None:
+    return int(np.count_nonzero(_are_able(state, job, now))) if state.jobs.stage[job] == ACTIVE else None
+
+
+def slow_workers(state: State, job: int, now: float) -> list[str]:
+    own = where(_are_able(state, job, now) & (state.workers.slowness > 1))
+    return sorted({info.name for info in state.workers.info[own]})
+
+
+def waiting_for(state: State, job: int, now: float) -> str | None:
+    jobs = state.jobs
+    if jobs.stage[job] != ACTIVE or jobs.refusal[job] or not jobs.left[job]:
+        return jobs.refusal[job]  # type: ignore[no-any-return]
+    if not _are_able(state, job, now).any() and (_are_live(state, now) & state.workers.is_refused).any():
+        return "a worker whose function is marked @clippool.rollout: this scheduler runs no other"
+    if jobs.is_out[job]:
+        return "a rollout that succeeds: the latest ones have all failed, so it runs only trials"
+    if jobs.max_running[job] <= jobs.busy[job] < jobs.left[job]:
+        return f"room under its max_running of {jobs.max_running[job]}"
+    return None

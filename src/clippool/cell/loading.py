@@ -1,0 +1,222 @@
+"""Takes up a job as the store has it, and lets it go."""
+
+import math
+import struct
+
+import msgspec
+import numpy as np
+
+from clippool.cell import lengths, scores
+from clippool.cell.columns import Array, are_first, where
+from clippool.cell.eligibility import Terms
+from clippool.cell.state import State
+from clippool.cell.tables import (
+    ACTIVE,
+    ALL_SAVED,
+    CLAIMED,
+    GROUP_SHIFT,
+    LISTED,
+    NO_SEAT,
+    QUEUED,
+    REMOVED,
+    UNREAD,
+)
+from clippool.model.causes import Cause
+from clippool.model.changes import Loaded
+from clippool.model.draws import Draws, Stage
+from clippool.model.limits import MAX_ESTIMATE, MAX_SINGLE_ROLLOUTS
+from clippool.model.spec import Spec
+from clippool.stopping import order_of
+from clippool.wire.fleet import BRIEF, Brief
+from clippool.wire.work import DEFAULT_CLEANUP_S
+
+BLOCK_SHARDS, MIN_BLOCKS = 32, 4
+NO_LIMIT = 2**40
+
+
+def refusal_of(spec: Spec) -> str | None:
+    """What the job needs that a cell lacks."""
+    needs = {
+        "shards with no rollouts_per_shard": not spec.planned_rollouts,
+        f"over {MAX_SINGLE_ROLLOUTS:,} rollouts": spec.shards * (spec.most_rollouts or 0)
+        > MAX_SINGLE_ROLLOUTS,
+        f"the redundancy {spec.redundancy}": spec.redundancy not in ("none", "hedge"),
+        "named limits": bool(spec.limits),
+        "a goal": bool(spec.stop),
+    }
+    lacking = " and ".join(what for what, is_needed in needs.items() if is_needed)
+    return f"a scheduler that supports {lacking}" if lacking else None
+
+
+def add(state: State, loaded: Loaded, now: float) -> None:
+    jobs, spec, job = state.jobs, loaded.spec, state.job_row(loaded.token)
+    if jobs.stage[job] != UNREAD:
+        suspend(state, job)
+    state.unread.pop(loaded.token, None)
+    jobs.stage[job], jobs.spec[job], jobs.refusal[job] = ACTIVE, spec, refusal_of(spec)
+    jobs.id[job], jobs.saved[job], jobs.written[job] = loaded.id, 0, 0
+    without = loaded.without.union(spec.without_workers or ())
+    jobs.terms[job] = Terms(loaded.owner, spec.task_version, without)
+    state.eligibility.add_job(job)
+    state.must_match, jobs.is_over[job] = True, bool(jobs.refusal[job])  # so it is never said to be over
+    if not jobs.refusal[job]:
+        _describe(state, job, loaded)
+        group_of = spec.group_index()
+        is_fresh = ~loaded.is_done
+        is_fresh[loaded.draws.array["rollout"]] = False
+        _shuffle(state, job, is_fresh, group_of)
+        if loaded.draws.rows:
+            _read_draws(state, job, loaded, group_of, now)
+        if loaded.sample.rows:
+            _learn(state, job, loaded.sample, group_of, loaded.is_done.sum() / len(loaded.sample.array))
+
+
+def _describe(state: State, job: int, loaded: Loaded) -> None:
+    jobs, spec, per_shard = state.jobs, loaded.spec, loaded.spec.planned_rollouts or 1
+    names, on_error = tuple(spec.metrics or ()), _by_name(spec, spec.score_on_error)
+    params = msgspec.json.encode(spec.params)
+    brief = Brief(
+        loaded.id, spec.rollout_seed, per_shard, params, names, spec.from_job, spec.cleanup_s, on_error
+    )
+    packed = msgspec.msgpack.encode(brief)
+    jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed
+    jobs.priority[job], jobs.accepted_ms[job] = spec.priority, loaded.accepted_ms
+    jobs.generation[job], jobs.unspared[job] = loaded.generation, 0
+    jobs.size[job], jobs.per_shard[job], jobs.metrics[job] = (
+        spec.shards * per_shard,
+        per_shard,
+        len(names) or 1,
+    )
+    jobs.max_running[job], jobs.max_attempts[job] = spec.max_running or NO_LIMIT, spec.max_attempts
+    jobs.deadline_s[job], jobs.cleanup_s[job] = spec.deadline_s, spec.cleanup_s or DEFAULT_CLEANUP_S
+    jobs.has_range[job], jobs.may_hedge[job] = bool(spec.first_range), spec.redundancy != "none"
+    jobs.on_error[job] = _packed(spec, on_error)
+    jobs.on_timeout[job] = _packed(spec, _by_name(spec, spec.score_on_timeout))
+
+    groups, limit = list(spec.groups or [""]), spec.rollout_timeout_s or 0
+    own = state.groups.reserve(job, len(groups))
+    state.groups.timeout_s[own] = [limit.get(one, 0) for one in groups] if isinstance(limit, dict) else limit
+    ranges = [(spec.metric_ranges or {})[name] for name in spec.metric_names] or [spec.value_range]
+    most = math.nextafter(MAX_ESTIMATE, 0)
+    lows, highs = zip(*(one or (-most, most) for one in ranges), strict=True)
+    own = state.moments.reserve(job, len(groups) * len(ranges))
+    state.moments.low[own], state.moments.high[own] = lows * len(groups), highs * len(groups)
+    if spec.shard_names:
+        own = state.names.reserve(job, len(spec.shard_names))
+        state.names.name[own] = np.fromiter(map(str.encode, spec.shard_names), object)
+
+
+def _by_name(spec: Spec, declared: float | dict[str, float] | None) -> dict[str, float] | None:
+    """A number is for the first metric, whose name is "" if it has none."""
+    return {next(iter(spec.metrics or [""])): declared} if isinstance(declared, int | float) else declared
+
+
+def _packed(spec: Spec, declared: dict[str, float] | None) -> bytes:
+    names = spec.metric_names or ("",)
+    return (
+        struct.pack(f"<{len(names)}d", *(declared.get(one, math.nan) for one in names)) if declared else b""
+    )
+
+
+def _shuffle(state: State, job: int, is_fresh: Array, group_of: Array) -> None:
+    """Shards come in the seed's order, a block at a time, and a block's rollouts in a random order.
+
+    Jobs often share a seed, and workers come in the same order. Each would otherwise get the same shards in
+    every job, or few shards in one job, and be judged for their difficulty.
+    """
+    spec, per_shard = state.jobs.spec[job], state.jobs.per_shard.item(job)
+    if is_fresh.any():
+        shards = order_of(spec)
+        firsts = (shards * per_shard | group_of[shards] << GROUP_SHIFT).astype(np.uint32)
+        cards = (firsts[:, None] + np.arange(per_shard, dtype=np.uint32)).ravel()
+        block = min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS) * per_shard
+        whole = (len(cards) // block - 1) * block
+        blocks = cards[:whole].reshape(-1, block)
+        state.random.permuted(blocks, axis=1, out=blocks)
+        state.random.shuffle(cards[whole:])
+        if not is_fresh.all():
+            cards = cards[is_fresh[cards & (1 << GROUP_SHIFT) - 1]]
+        own = state.decks.reserve(job, len(cards))
+        state.decks.card[own], state.jobs.left[job] = cards, len(cards)
+
+
+def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: float) -> None:
+    """Each open draw is awaited. A rollout with no score gets one rerun, after its last open draw if any."""
+    draws, table, is_real = state.draws, loaded.draws.array, ~loaded.is_void
+    rollouts, stage, cause = table["rollout"], table["stage"], table["cause"]
+    whose = (is_first := are_first(rollouts)).cumsum() - 1
+    last = np.append(where(is_first)[1:], len(table)) - 1
+    is_scored = is_real & (stage == Stage.SCORED.value)
+    is_loss = is_real & (stage == Stage.LOST.value)
+    is_death = is_loss & table["cut_short"]
+    is_failure = is_loss & ~is_death & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
+    failures, deaths, scored = (np.bincount(whose, one) for one in (is_failure, is_death, is_scored))
+    is_short = (scored == 0) & ~loaded.is_done[rollouts[last]]
+    opened = where(is_real & (stage == Stage.GRANTED.value))
+    heir = last.copy()  # by rollout: the draw whose end starts its rerun
+    heir[whose[opened]] = opened
+    is_waiting = is_short.copy()
+    is_waiting[whose[opened]] = False
+
+    at = np.concatenate([opened, last[is_waiting]])
+    rows, own = draws.add(len(at)), whose[at]
+    listed, queued, following = rows[: len(opened)], rows[len(opened) :], table["draw"][last[own]] + 1
+    draws.job[rows], draws.rollout[rows], draws.at[rows] = job, rollouts[at], now
+    draws.group[rows] = group_of[rollouts[at] // state.jobs.per_shard[job]]
+    # The table does not say which failures were excused, so each rollout has a try left.
+    draws.failures[rows] = np.minimum(failures[own], loaded.spec.max_attempts - 1)
+    draws.deaths[rows], draws.has_failed[rows] = np.minimum(deaths[own], 2), failures[own] > 0
+    draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
+    draws.phase[listed], draws.age[listed] = LISTED, loaded.ages_s[opened]
+    draws.rerun[listed] = (following * (is_short[own] & (heir[own] == at)))[: len(opened)]
+    for name in "draw", "session", "generation":
+        getattr(draws, name)[listed] = table[name][opened]
+    state.occupy(listed, _workers_of(state, table["runner"][opened], loaded.draws, now))
+    state.jobs.left[job] += len(rows)
+    if is_scored.any():
+        _learn(state, job, loaded.draws.take(where(is_scored)), group_of, 1)
+
+
+def _workers_of(state: State, keys: Array, table: Draws, now: float) -> Array:
+    listed = keys.tolist()
+    for key in set(listed).difference(state.worker_rows):
+        state.worker_row(key, table.runners[key], now)
+    return np.fromiter(map(state.worker_rows.__getitem__, listed), np.intp, len(listed))
+
+
+def _learn(state: State, job: int, scored: Draws, group_of: Array, weight: float) -> None:
+    """From scored draws, each of which stands for so many."""
+    table = scored.array
+    group = group_of[table["rollout"] // state.jobs.per_shard[job]]
+    jobs = np.full(len(table), job)
+    scores.tally(state, jobs, group, scored.score_matrix.ravel(), weight)
+    is_timed = (table["cause"] == 0) & (table["seconds"] >= 0)
+    lengths.tally(state, state.groups.first[job] + group[is_timed], table["seconds"][is_timed], weight)
+
+
+def suspend(state: State, job: int) -> None:
+    """What workers have told of its draws is kept, to be matched with the table again."""
+    draws, jobs = state.draws, state.jobs
+    rows = where(draws.job == job)
+    is_held = draws.seat[rows] != NO_SEAT
+    state.drop(rows[~is_held])
+    rows = rows[is_held]
+    draws.phase[rows] = CLAIMED
+    draws.owed[rows] = draws.number[rows] = draws.is_hurried[rows] = draws.is_recalled[rows] = 0
+    if len(rows) and jobs.stage[job] == ACTIVE:
+        state.unread[jobs.token.item(job)] = [jobs.id[job]]
+    jobs.stage[job], jobs.audience[job] = UNREAD, 0
+    state.clear_job(job)
+
+
+def remove(state: State, token: int) -> None:
+    jobs, job = state.jobs, state.job_rows[token]
+    if len(ids := state.unread.get(token, [])) > 1:
+        del ids[0]
+        return
+    if jobs.stage[job] == ACTIVE and (jobs.busy[job] or jobs.left[job] > state.decks.size[job]):
+        suspend(state, job)
+    state.unread.pop(token, None)
+    state.must_match |= jobs.stage[job] == UNREAD
+    jobs.stage[job], jobs.audience[job], jobs.saved[job] = REMOVED, 0, ALL_SAVED
+    state.clear_job(job)

@@ -1,0 +1,71 @@
+"""Matches the draws that workers say they hold with those that the jobs' tables list as open.
+
+A `Hello` and a job may come in either order, so a draw waits as CLAIMED or LISTED until both have come.
+"""
+
+import numpy as np
+
+from clippool.cell import ending
+from clippool.cell.columns import Array, distinct, where
+from clippool.cell.state import State
+from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SESSION, OPEN, UNREAD
+from clippool.model.causes import Cause
+from clippool.wire.fleet import Do
+
+_FROM_TABLE = "generation", "group", "rerun", "failures", "deaths", "has_failed"
+
+
+def match(state: State, now: float) -> None:
+    draws, workers = state.draws, state.workers
+    claimed, listed = state.in_phase(CLAIMED), state.in_phase(LISTED)
+    claimed = claimed[state.jobs.stage[draws.job[claimed]] != UNREAD]
+    listed = listed[workers.session[draws.worker[listed]] != NO_SESSION]
+    state.must_match = False
+    if len(claimed) and len(listed):
+        _pair(state, np.concatenate([listed, claimed]))
+        claimed, listed = claimed[draws.phase[claimed] == CLAIMED], listed[draws.phase[listed] == LISTED]
+    if len(claimed):
+        _turn_away(state, claimed)
+    if len(listed):
+        _deny_omitted(state, listed, now)
+
+
+def _pair(state: State, rows: Array) -> None:
+    """The listed ones come first, and so does each in its pair."""
+    draws = state.draws
+    whose = draws.worker[rows] << 32 | draws.job[rows]
+    which = draws.rollout[rows].astype(np.int64) << 32 | draws.draw[rows]
+    order = np.lexsort((which, whose))
+    rows, whose, which = rows[order], whose[order], which[order]
+    at = where((whose[1:] == whose[:-1]) & (which[1:] == which[:-1]))
+    listed, claimed = rows[at], rows[at + 1]
+    is_pair = (draws.phase[listed] == LISTED) & (draws.session[listed] == draws.session[claimed])
+    listed, claimed = listed[is_pair], claimed[is_pair]
+    for name in _FROM_TABLE:
+        column = getattr(draws, name)
+        column[claimed] = column[listed]
+    draws.phase[claimed] = OPEN
+    draws.age[claimed] = np.where(
+        draws.is_busy[claimed], np.fmax(draws.age[claimed], draws.age[listed]), draws.age[claimed]
+    )
+    state.drop(listed)
+
+
+def _turn_away(state: State, rows: Array) -> None:
+    """They have ended or are void, unless a later leader granted them. So they await proof that none has."""
+    draws, jobs = state.draws, distinct(state.draws.job[rows])
+    draws.phase[rows], draws.owed[rows], draws.number[rows] = ENDED, Do.STOP, state.journal.number
+    state.journal.probe(jobs[state.jobs.stage[jobs] == ACTIVE])
+
+
+def _deny_omitted(state: State, rows: Array, now: float) -> None:
+    """A grant of an earlier session never arrived. One of this session was ours, and was never sent."""
+    draws, workers = state.draws, state.workers
+    worker = draws.worker[rows]
+    is_later = draws.session[rows] > workers.session[worker]
+    for stale in distinct(worker[is_later]).tolist():
+        state.hang_up(stale)
+    rows = rows[~is_later & workers.has_told_all[worker]]
+    has_begun = draws.age[rows] > 0
+    ending.deny(state, rows[~has_begun], now)
+    ending.lose(state, rows[has_begun], Cause.UNACCOUNTED, now)

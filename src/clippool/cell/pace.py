@@ -1,0 +1,64 @@
+"""How often workers send frames, and how many grants each needs in hand so that its slots never wait.
+
+A slot that frees is heard of at the next beat, and its new grant must then be saved. So a worker needs as
+many spare grants as it ends draws in that *lead* time. Spare grants have a price: they wait while other slots
+may be idle, and they are listed as lost if the worker dies. So a worker whose draws are long gets none.
+"""
+
+import math
+
+import numpy as np
+
+from clippool.cell.columns import Array
+from clippool.cell.interface import TURN_S
+from clippool.cell.state import State
+from clippool.wire.work import MAX_BEAT_S
+
+MIN_BEAT_S, BEATS_PER_DRAW = 0.05, 10
+MAX_FRAMES_A_SECOND = 2_000  # beyond which no beat is shortened
+MAX_SAVE_S = 0.25  # a slower store does not get more grants to save
+FIRST_MEAN_S = 1.0  # supposed of a fleet that has ended no draw
+MEMORY_S, MEMORY_DRAWS = 30.0, 16  # the first is the fleet's, and the second a worker's beyond its slots
+DEVIATIONS = 2.5  # of the number of ends in a lead time
+IDLE_SHARE = 0.005  # of a slot's time, which is not worth a spare grant
+MAX_SPARE = 16_384
+
+
+def mean_s(state: State) -> float:
+    """Of the fleet's recent draws."""
+    return state.exposure_s / (state.ends + 1)
+
+
+def beat_s(state: State) -> float:
+    least_s = max(MIN_BEAT_S, np.count_nonzero(state.workers.busy) / MAX_FRAMES_A_SECOND)
+    return min(max(mean_s(state) / BEATS_PER_DRAW, float(least_s)), MAX_BEAT_S)
+
+
+def lead_s(state: State) -> float:
+    return 1.5 * beat_s(state) + 3 * TURN_S + 2 * min(state.journal.save_s, MAX_SAVE_S)
+
+
+def note(
+    state: State, heard: Array, passed_s: Array, own: Array, ran_s: Array, has_ended: Array, now: float
+) -> None:
+    """The first two are by worker. The rest are by draw: its worker, and what it did since the last frame."""
+    workers = state.workers
+    ends, exposure_s = (np.bincount(own, one, workers.capacity)[heard] for one in (has_ended, ran_s))
+    kept = math.exp((state.heard_at - now) / MEMORY_S - ends.sum() / (state.draws.count + MEMORY_DRAWS))
+    state.ends, state.exposure_s = kept * state.ends + ends.sum(), kept * state.exposure_s + exposure_s.sum()
+
+    slots = workers.slots[heard]
+    fading = np.exp(-ends / (slots + MEMORY_DRAWS))
+    workers.ends[heard] = all_ends = workers.ends[heard] * fading + ends
+    workers.exposure_s[heard] = exposure_s = workers.exposure_s[heard] * fading + exposure_s
+    usual_s = mean_s(state) + FIRST_MEAN_S / (state.ends + 1)
+    length_s = (exposure_s + usual_s) / (all_ends + 1)
+    # Draws that began together end together, far more of them than their mean length would suggest.
+    fading = np.exp(-passed_s / (2 * length_s + 2 * MAX_BEAT_S))
+    workers.burst[heard] = burst = np.maximum(workers.burst[heard] * fading, ends)
+
+    share = lead_s(state) / length_s
+    expected = np.minimum(slots * share, 2 * slots + 4 * burst)
+    spare = np.maximum(np.ceil(expected + DEVIATIONS * np.sqrt(expected)), 1.25 * burst)
+    spare *= (share > 2 * IDLE_SHARE) & (slots > 0)
+    workers.target[heard] = slots + np.minimum(spare, MAX_SPARE)

@@ -1,0 +1,140 @@
+"""When and where a rollout is tried again, and when it is given up.
+
+A rollout is given up only for what it did itself: for `max_attempts` failures, or for being there whenever a
+worker died. But a bad rollout fails alone, so a streak of failures points to something wider. On one worker
+it points to that worker, which is then *failing*. Across workers it points to an *outage* of the job. Either
+gets only `trials` until something succeeds, and its failures use up no attempts.
+"""
+
+import numpy as np
+
+from clippool.cell import ending
+from clippool.cell.columns import Array, distinct, where
+from clippool.cell.state import State
+from clippool.cell.tables import QUEUED
+
+STREAK = 3
+FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
+RETRIES_PER_DEADLINE = 30
+OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
+PASS_S = 0.1  # a rerun that was passed over lets other work go first for this long
+SUSPECT_DEATHS = 2  # one is most often the worker's own
+DEATHS_PER_FAILURE = 2
+SEPARATION = 6  # each death past the first divides by this the share of a worker's slots that suspects get
+SEVERAL = -1
+
+
+def longest_wait_s(state: State, jobs: Array) -> Array:
+    waits_s: Array = state.jobs.deadline_s[jobs] / RETRIES_PER_DEADLINE
+    return waits_s
+
+
+def note_success(state: State, rows: Array, now: float) -> None:
+    jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
+    recovered = job[jobs.is_out[job]]
+    jobs.recovered_at[recovered] = jobs.rests_until[recovered] = now
+    jobs.streak[job] = jobs.streak_worker[job] = jobs.handed_back[job] = jobs.is_out[job] = 0
+    workers.streak[worker] = workers.is_failing[worker] = 0
+
+
+def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool | Array = True) -> None:
+    """These draws failed by themselves. Each gets its declared score, or else is lost."""
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    np.add.at(workers.failures, draws.worker[rows], 1)
+    has_score = ending.have_declared_scores(state, rows, cause) & may_score
+    note_success(state, scored := rows[has_score], now)
+    ending.score(state, scored, ending.declared_scores(state, scored, cause[has_score]), cause[has_score])
+    rows, cause = rows[~has_score], cause[~has_score]
+    if not len(rows):
+        return
+    job, worker, is_first = draws.job[rows], draws.worker[rows], ~draws.has_failed[rows]
+    _extend_streaks(state, job[is_first], worker[is_first], now)
+    is_excused = jobs.is_out[job] | workers.is_failing[worker] | (draws.at[rows] < jobs.recovered_at[job])
+    draws.failures[rows] += ~is_excused
+    draws.has_failed[rows], failures = True, draws.failures[rows]
+    wait_s = FIRST_RETRY_S * 2.0 ** (failures.clip(1, 16) - 1)
+    wait_s = np.minimum(np.minimum(wait_s, MAX_RETRY_S), longest_wait_s(state, job))
+    # A first failure may yet turn out to have begun a streak, so even its last attempt waits.
+    wait_s *= is_first | (failures < jobs.max_attempts[job])
+    wait_s += jobs.cleanup_s[job] * (draws.is_busy[rows] & ~jobs.may_hedge[job])
+    reruns = ending.lose(state, rows, cause, now + wait_s)
+    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
+
+
+def _extend_streaks(state: State, job: Array, worker: Array, now: float) -> None:
+    """By draws that are their rollouts' first to fail."""
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    np.add.at(jobs.streak, job, 1)
+    is_unset = jobs.streak_worker[job] == 0
+    jobs.streak_worker[job[is_unset]] = worker[is_unset]
+    if np.count_nonzero(workers.is_linked & (workers.slots > 0) & ~workers.is_failing) > 1:
+        jobs.streak_worker[job[jobs.streak_worker[job] != worker]] = SEVERAL
+    else:
+        jobs.streak_worker[job] = SEVERAL  # the last worker is not to blame, as far as anything can show
+    # One or two shards that have never scored may just be bad.
+    is_wide = (jobs.size[job] >= STREAK * jobs.per_shard[job]) | (jobs.left[job] < jobs.size[job])
+    is_streak = is_wide & (jobs.streak[job] >= STREAK)
+    out = distinct(job[is_streak & (jobs.streak_worker[job] == SEVERAL) & ~jobs.is_out[job]])
+    jobs.is_out[out], jobs.troubled_since[out], jobs.rests_until[out] = True, now, now
+
+    worker = worker[is_wide & ~jobs.is_out[job]]
+    np.add.at(workers.streak, worker, 1)
+    failing = distinct(worker[(workers.streak[worker] >= STREAK) & ~workers.is_failing[worker]])
+    workers.is_failing[failing], workers.trials[failing], workers.trial_at[failing] = True, 0, now
+    if len(out) or len(failing):
+        queued = state.in_phase(QUEUED)
+        queued = queued[np.isin(draws.job[queued], out) | np.isin(draws.loser[queued], failing)]
+        draws.failures[queued[draws.failures[queued] == 1]] = 0
+
+
+def hand_back(state: State, rows: Array, now: float) -> None:
+    """`RetryLater` is the team's word that nothing was drawn. If all say so, the job rests ever longer."""
+    draws, jobs, job = state.draws, state.jobs, state.draws.job[rows]
+    retry_s = np.maximum(draws.retry_s[rows].astype(float), PASS_S)
+    jobs.troubled_since[job[(jobs.handed_back[job] == 0) & ~jobs.is_out[job]]] = now
+    np.add.at(jobs.handed_back, job, 1)
+    rest_s = np.minimum(
+        np.minimum(retry_s, now - jobs.troubled_since[job] + PASS_S), longest_wait_s(state, job)
+    )
+    np.maximum.at(jobs.rests_until, job, now + rest_s * (jobs.handed_back[job] >= STREAK))
+    reruns = ending.deny(state, rows, now + retry_s)
+    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
+
+
+def due_reruns(state: State, now: float) -> Array:
+    """Those that may be dealt. It gives up the ones that have had all their tries."""
+    draws, rows = state.draws, state.in_phase(QUEUED)
+    if not len(rows):
+        return rows
+    rows = rows[draws.at[rows] <= now]
+    most = state.jobs.max_attempts[draws.job[rows]]
+    is_spent = (draws.failures[rows] >= most) | (
+        draws.deaths[rows] >= DEATHS_PER_FAILURE * np.maximum(most, 3)
+    )
+    ending.give_up(state, rows[is_spent])
+    kept: Array = rows[~is_spent]
+    return kept
+
+
+def may_run_on(state: State, reruns: Array, worker: Array, has_others: bool, now: float) -> Array:
+    """Whether each rerun may go to the worker that it drew. Those that may not are put off."""
+    draws = state.draws
+    may_run: Array = ~((draws.loser[reruns] == worker) & (now < draws.shuns_until[reruns]) & has_others)
+    if len(suspects := where(may_run & (draws.deaths[reruns] >= SUSPECT_DEATHS))):
+        # Rollouts that may kill are kept apart, more strictly with each death, so that the innocent finish.
+        held = where((draws.deaths >= SUSPECT_DEATHS) & draws.is_busy)
+        own = draws.worker[held]
+        load = np.bincount(own, _load(state, held, own), state.workers.capacity).tolist()
+        loads = _load(state, reruns[suspects], worker[suspects])
+        for at, one, more in zip(suspects.tolist(), worker[suspects].tolist(), loads.tolist(), strict=True):
+            may_run[at] = has_room = load[one] + more <= 1
+            load[one] += more * has_room
+    draws.at[reruns[~may_run]] = now + PASS_S
+    return may_run
+
+
+def _load(state: State, rows: Array, worker: Array) -> Array:
+    """The share of its worker's room for suspects that each takes."""
+    slots = np.maximum(state.workers.slots[worker], 1)
+    shares: Array = np.minimum(SEPARATION ** (state.draws.deaths[rows].clip(max=16) - 1.0) / slots, 1)
+    return shares

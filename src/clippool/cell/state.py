@@ -1,0 +1,114 @@
+"""All that a cell knows, and the steps that keep its tables in agreement. It makes no choices."""
+
+import math
+
+import numpy as np
+
+from clippool.cell.columns import Array, where
+from clippool.cell.eligibility import Eligibility
+from clippool.cell.journal import Journal
+from clippool.cell.tables import (
+    NO_SEAT,
+    UNREAD,
+    Decks,
+    DrawTable,
+    Groups,
+    JobTable,
+    Moments,
+    Names,
+    Seats,
+    WorkerTable,
+)
+from clippool.model.draws import Runner
+
+
+class State:
+    def __init__(self, leader_id: int, now: float, seed: int) -> None:
+        self.leader_id, self.random = leader_id, np.random.default_rng(seed)
+        self.draws, self.jobs, self.workers = DrawTable(), JobTable(), WorkerTable()
+        self.seats, self.decks, self.names = Seats(), Decks(), Names()
+        self.groups, self.moments = Groups(), Moments()
+        self.eligibility = Eligibility(self.jobs, self.workers)
+        self.journal = Journal(self.draws, self.jobs, self.workers, now)
+        self.job_rows: dict[int, int] = {}  # by token
+        self.worker_rows: dict[int, int] = {}  # by key
+        self.link_rows: dict[int, int] = {}  # the workers whose sessions go on
+        self.unread: dict[
+            int, list[str]
+        ] = {}  # by token: the ids that workers give the job, which may differ
+        self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
+        self.must_match = False  # some claimed or listed draws may have become decidable
+
+        self.listened_s = 0.0  # the time in which this leader could have heard a worker
+        self.heard_at = -math.inf  # any worker
+        self.returned_s = 0.0  # `listened_s` when a worker last came back with an earlier leader's draws
+        self.lag_s = 0.0  # how late the latest frames were read
+        self.ends = self.exposure_s = 0.0  # as a worker's, for the fleet
+        self.ended_shards = 0.0  # what the latest scores add up to
+
+    def job_row(self, token: int) -> int:
+        if not (job := self.job_rows.get(token, 0)):
+            job = self.job_rows[token] = self.jobs.add(1).item()
+            self.jobs.stage[job], self.jobs.token[job] = UNREAD, token
+            for arena in self.decks, self.names, self.groups, self.moments:
+                arena.fit(self.jobs.capacity)
+        return job
+
+    def worker_row(self, key: int, runner: Runner, now: float) -> int:
+        if not (worker := self.worker_rows.get(key, 0)):
+            workers = self.workers
+            worker = self.worker_rows[key] = workers.add(1).item()
+            workers.key[worker], workers.joined_at[worker] = key, now
+            workers.listened_s[worker] = self.listened_s
+            self.journal.runners[key] = runner
+            self.seats.fit(workers.capacity)
+        return worker
+
+    def hang_up(self, worker: int) -> None:
+        """End its session. Its next frame is told to begin another."""
+        if self.workers.is_linked[worker]:
+            del self.link_rows[self.workers.link.item(worker)]
+            self.workers.is_linked[worker] = self.workers.is_unanswered[worker] = False
+
+    def seated(self, workers: Array) -> Array:
+        """The draws in these workers' seats."""
+        rows: Array = self.seats.draw[self.seats.rows_of(workers)]
+        return rows.compress(rows > 0)
+
+    def in_phase(self, phase: int) -> Array:
+        return where(self.draws.phase == phase)
+
+    def group_rows(self, rows: Array) -> Array:
+        """In `groups`, of these draws."""
+        found: Array = self.groups.first[self.draws.job[rows]] + self.draws.group[rows]
+        return found
+
+    def occupy(self, rows: Array, workers: Array) -> None:
+        """These draws become busy, on these workers."""
+        self.draws.worker[rows], self.draws.is_busy[rows] = workers, True
+        np.add.at(self.workers.busy, workers, 1)
+        np.add.at(self.jobs.busy, self.draws.job[rows], 1)
+
+    def vacate(self, rows: Array) -> None:
+        """These draws are no longer busy, if they were."""
+        if len(rows := rows[self.draws.is_busy[rows]]):
+            self.draws.is_busy[rows] = False
+            np.subtract.at(self.workers.busy, self.draws.worker[rows], 1)
+            np.subtract.at(self.jobs.busy, self.draws.job[rows], 1)
+
+    def unseat(self, rows: Array) -> None:
+        rows = rows[self.draws.seat[rows] != NO_SEAT]
+        self.seats.draw[self.seats.first[self.draws.worker[rows]] + self.draws.seat[rows]] = 0
+        self.draws.seat[rows] = NO_SEAT
+
+    def drop(self, rows: Array) -> None:
+        if len(rows):
+            self.vacate(rows)
+            self.unseat(rows)
+            self.draws.free(rows)
+
+    def clear_job(self, job: int | Array) -> None:
+        """Give back the ranges of a job that is no longer active."""
+        for arena in self.decks, self.names, self.groups, self.moments:
+            arena.size[job] = 0
+        self.jobs.left[job] = 0

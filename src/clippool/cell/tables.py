@@ -1,0 +1,198 @@
+"""The columns of a cell. A column that names a job, a worker or a draw holds its row, or 0 for none."""
+
+import math
+
+import numpy as np
+
+from clippool.cell.columns import Arena, Table, column
+
+# A draw's phase says what the job's table and its worker have to do with it.
+FREE = 0
+QUEUED = 1  # a rerun that is not granted yet
+LISTED = 2  # it is open in the table, and its worker has not said that it holds it
+CLAIMED = 3  # its worker says that it holds it, and the table has not been consulted
+OPEN = 4  # it is open in the table, and its worker holds it or is about to
+ENDED = 5  # the table awaits nothing of it, but its worker still holds it
+TRIAL = 6  # it never counts, so the table has no row for it
+
+# A job's stage
+UNREAD = 1  # it awaits an `add` or a `remove`
+ACTIVE = 2
+REMOVED = 3
+
+NO_SEAT = NO_SESSION = -1
+ALL_SAVED = np.iinfo(np.intp).max
+GROUP_SHIFT = 21  # a deck has a rollout's number in so many bits, and its group above them
+BINS, BINS_AN_OCTAVE, LEAST_OCTAVE = 88, 4, -5  # of lengths, from 31 ms to 36 hours
+SHIFTS = np.arange(-12, 33, 3)  # in bins: the slownesses that each worker is tried at, from 1/8 to 180
+
+
+class DrawTable(Table):
+    """Every draw that is queued again, is open, or holds a seat."""
+
+    phase = column(np.uint8)
+    job = column(np.intp)
+    worker = column(np.intp)
+    rollout = column(np.uint32)
+    draw = column(np.uint32)
+    group = column(np.int16)
+    session = column(np.uint32)
+    generation = column(np.uint32)
+    at = column(np.float64)  # when it was granted, or when a queued one is due
+
+    # Its rollout's past, which passes to its rerun
+    rerun = column(np.uint32)  # the number of the next draw, or 0 if the rollout needs none after this one
+    failures = column(np.int16)
+    deaths = column(np.int16)  # of its workers or their processes, which it may have caused
+    has_failed = column(bool)  # even if that was excused
+    loser = column(np.intp)  # of a queued one: the worker of the draw before it
+    shuns_until = column(np.float64, -math.inf)  # until then it is not dealt to that worker
+
+    # What its worker has told
+    told = column(np.uint8)  # the latest `Happened`, or 0
+    is_busy = column(bool)  # it has or awaits a slot, as far as is known
+    began = column(np.float64)  # by its worker's clock
+    age = column(np.float32)  # at its worker's last frame or its end. 0 before its start, and NaN if unknown
+    is_aged = column(bool)  # the replicas have not been sent that age
+    cause = column(np.uint8)
+    retry_s = column(np.float32)
+    scores = column(object, b"")
+    text = column(object, b"")
+    uri_bytes = column(np.uint16)
+
+    # What its worker is to be told
+    seat = column(np.int32, NO_SEAT)  # it gets one as its grant is sent
+    owed = column(np.uint8)  # a `Do`, or 0
+    number = column(np.intp)  # of the changes that must be saved before that is sent
+    urgency = column(np.uint8)
+    is_hurried = column(bool)
+    is_recalled = column(bool)
+
+
+class JobTable(Table):
+    stage = column(np.uint8)
+    token = column(np.uint64)
+    id = column(object, "")
+    spec = column(object, None)
+    brief = column(object, b"")  # as an answer has it
+    refusal = column(object, None)  # why no cell can run it
+    terms = column(object, None)  # `eligibility.Terms`
+    audience = column(np.intp)  # the same for all jobs with those terms
+    owner = column(np.intp)
+    priority = column(np.intp)
+    accepted_ms = column(np.int64)
+    generation = column(np.uint32)
+    size = column(np.intp)  # in rollouts
+    per_shard = column(np.intp, 1)
+    metrics = column(np.intp, 1)
+    max_running = column(np.intp)
+    max_attempts = column(np.intp)
+    deadline_s = column(np.float64)
+    cleanup_s = column(np.float64)
+    has_range = column(bool)
+    may_hedge = column(bool)  # a rollout may run again while its stopped draw cleans up
+    on_error = column(object, b"")  # the declared scores, as a row has them
+    on_timeout = column(object, b"")
+
+    left = column(np.intp)  # its deck, and its queued and open draws
+    busy = column(np.intp)  # its draws that are
+    is_over = column(bool)  # the store has been told so
+    is_pass_fail = column(bool, True)  # every score so far is 0 or 1
+    unspared = column(np.intp)  # the value of `left` at which it was last found to need its overdue draws
+
+    written = column(np.intp)  # the number of its last changes that had rows
+    saved = column(np.intp)
+    saving_since = column(np.float64)  # when it last had all saved, or saved some
+
+    streak = column(np.intp)  # of first failures, since its last score
+    streak_worker = column(np.intp)  # the one that had them all, or -1
+    is_out = column(bool)  # in an outage: all of its draws seem to fail
+    recovered_at = column(np.float64, -math.inf)
+    handed_back = column(np.intp)  # since its last score
+    troubled_since = column(np.float64)  # when that began, or its outage
+    rests_until = column(np.float64, -math.inf)
+
+
+class WorkerTable(Table):
+    """A row for each run of a worker that is heard, or that a draw names."""
+
+    key = column(np.uint64)  # of its `Runner`
+    info = column(object, None)  # None until its `Hello`
+    kind = column(np.intp)  # the same for all workers that may run the same jobs
+    busy = column(np.intp)  # its draws that are
+
+    link = column(np.uint64)
+    is_linked = column(bool)  # its session goes on
+    session = column(np.int64, NO_SESSION)
+    has_told_all = column(bool)  # each seat that it holds in that session has a row
+    frames = column(np.int64)  # the number of its next frame
+    answers = column(np.int64)
+    is_unanswered = column(bool)
+    asked_at = column(np.float64, -math.inf)  # when the first frame since its last answer came
+    slots = column(np.intp)
+    has_left = column(bool)
+    is_refused = column(bool)  # its function is not one of single rollouts
+
+    clock_s = column(np.float64, -math.inf)  # of its last frame
+    offset_s = column(np.float64, math.inf)  # our clock less its own, for a frame that met no delay
+    joined_at = column(np.float64)
+    heard_at = column(np.float64, -math.inf)
+    listened_s = column(np.float64)  # `State.listened_s` then
+    beat_s = column(np.float64, 1)
+    fate = column(np.uint8)  # once it is given up: its place in `silence.FATES`
+
+    ends = column(np.float64)  # these two fade, and their ratio is its draws' mean length
+    exposure_s = column(np.float64)
+    burst = column(np.float64)  # the most ends in one recent frame
+    target = column(np.intp)  # how many busy draws keep its slots full
+
+    finished = column(np.float64)  # these two fade. See `slow`
+    expected = column(np.float64, 0, len(SHIFTS))
+    slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
+    streak = column(np.intp)  # of failures, since its last score
+    is_failing = column(bool)
+    trials = column(np.intp)  # good ones in a row, or minus the bad ones
+    trial_at = column(np.float64, -math.inf)  # when its next one is due
+    shards = column(np.float64)  # what its scores add up to
+    failures = column(np.intp)
+
+
+class Seats(Arena):
+    """By worker, and then by seat."""
+
+    draw = column(np.intp)
+
+
+class Decks(Arena):
+    """By job: the rollouts that have had no draw, in the order of dealing."""
+
+    card = column(np.uint32)
+
+
+class Names(Arena):
+    """By job, and then by shard."""
+
+    name = column(object, b"")
+
+
+class Groups(Arena):
+    """By job, and then by group: how long its draws take."""
+
+    timeout_s = column(np.float32)  # as declared, or 0
+    finished = column(np.float32, 0, BINS)
+    hazard = column(np.float32, 0, BINS)  # cumulative, up to the start of each bin
+    count = column(np.float32)  # of finished draws at the last review
+    p99_s = column(np.float32, math.inf)
+    hung = column(np.intp)  # draws that got the declared score at a learnt limit, and may have been only slow
+    is_probed = column(bool)
+
+
+class Moments(Arena):
+    """By job, then by group, and then by metric: its range, and the sums of its scores."""
+
+    low = column(np.float64)
+    high = column(np.float64)
+    count = column(np.float64)
+    total = column(np.float64)
+    squares = column(np.float64)
+    blanks = column(np.float64)  # rollouts that ended with no score

@@ -1,0 +1,92 @@
+"""A *trial* is a draw that is marked before it starts, and never counts. So it needs no row in the table.
+
+A slow or failing worker gets one at a time, until it shows itself sound. So does a job in an outage.
+"""
+
+import numpy as np
+
+from clippool.cell import ending, retries, slow
+from clippool.cell.columns import Array, where
+from clippool.cell.dealing import are_present, are_sound
+from clippool.cell.lengths import bins_of
+from clippool.cell.state import State
+from clippool.cell.tables import ENDED, NO_SEAT, TRIAL
+from clippool.wire.fleet import Do, Happened
+
+FIRST_TRIAL = 2**30  # trials are numbered from here
+QUICK_TRIALS = 3  # in a row, for a slow worker to return
+QUICK_HAZARD = 1.0  # a trial is quick if half of its length has no more than this
+FIRST_WAIT_S, MAX_WAIT_S = 0.25, 60.0
+MAX_TRIALS = 64  # that begin at one review
+PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
+
+
+def review(state: State, now: float) -> None:
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    rows = state.in_phase(TRIAL)
+    is_long = draws.age[rows] > PATIENCE * jobs.deadline_s[draws.job[rows]]
+    is_long |= (workers.slowness[draws.worker[rows]] > 1) & ~_are_quick(state, rows)
+    _rest(state, rows[is_long], now)
+    draws.phase[rows[is_long]], draws.owed[rows[is_long]] = ENDED, Do.STOP
+    rows = rows[~is_long]
+
+    is_sound, is_present = are_sound(state), are_present(state)
+    is_due = is_present & ~is_sound & (workers.trial_at <= now) & (workers.busy < workers.slots)
+    is_due[draws.worker[rows]] = False
+    has_room = (jobs.left > 0) & (jobs.busy < jobs.max_running) & (jobs.rests_until <= now)
+    has_room[draws.job[rows[jobs.is_out[draws.job[rows]]]]] = False
+    matrix = state.eligibility.matrix
+    for job in where(has_room & jobs.is_out)[:MAX_TRIALS].tolist():
+        if len(able := where(is_present & matrix[workers.kind, jobs.audience[job]])):
+            _grant(state, job, worker := state.random.choice(able), now)
+            is_due[worker] = False
+    for worker in where(is_due)[:MAX_TRIALS].tolist():
+        is_fit = has_room & (jobs.busy < jobs.max_running) & matrix[workers.kind[worker]][jobs.audience]
+        if len(fit := where(is_fit & ~jobs.is_out)):
+            begun = fit[jobs.left[fit] < jobs.size[fit]]  # these have lengths to go by, and are known to work
+            _grant(state, state.random.choice(begun if len(begun) else fit), worker, now)
+
+
+def _grant(state: State, job: int, worker: int, now: float) -> None:
+    """Of any rollout, since those that are left may be the bad ones."""
+    draws, jobs, rows = state.draws, state.jobs, state.draws.add(1)
+    rollout = state.random.integers(jobs.size[job])
+    draws.phase[rows], draws.owed[rows], draws.job[rows], draws.at[rows] = TRIAL, Do.GRANT, job, now
+    draws.rollout[rows], draws.draw[rows] = rollout, FIRST_TRIAL + state.random.integers(FIRST_TRIAL // 2)
+    draws.group[rows] = jobs.spec[job].group_index()[rollout // jobs.per_shard[job]]
+    draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
+    state.occupy(rows, np.array([worker]))
+
+
+def _are_quick(state: State, rows: Array) -> Array:
+    halves_s = np.maximum(state.draws.age[rows] - slow.PAUSE_S, 0) / 2
+    flags: Array = slow.hazards(state, state.group_rows(rows), bins_of(halves_s)) <= QUICK_HAZARD
+    return flags
+
+
+def judge(state: State, rows: Array, now: float) -> None:
+    """These trials have ended."""
+    draws, workers, told = state.draws, state.workers, state.draws.told[rows]
+    has_failed = told == Happened.FAILED.value
+    has_worked = (told == Happened.SCORED.value) | has_failed & ending.have_declared_scores(
+        state, rows, draws.cause[rows]
+    )
+    retries.note_success(state, rows[has_worked], now)
+    is_quick = has_worked & _are_quick(state, rows)
+    quick = draws.worker[rows[is_quick & (state.groups.count[state.group_rows(rows)] > 0)]]
+    workers.trials[quick] = np.maximum(workers.trials[quick], 0) + 1
+    slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
+    _rest(state, rows[~is_quick], now)
+    draws.phase[rows], draws.owed[rows] = ENDED, Do.FORGET
+    state.drop(rows[draws.seat[rows] == NO_SEAT])
+
+
+def _rest(state: State, rows: Array, now: float) -> None:
+    """These trials went badly, so the next ones wait twice as long."""
+    jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
+    most_s = np.minimum(retries.longest_wait_s(state, job), MAX_WAIT_S)
+    workers.trials[worker] = np.minimum(workers.trials[worker], 0) - 1
+    wait_s = FIRST_WAIT_S * 2.0 ** np.minimum(-workers.trials[worker], 16)
+    workers.trial_at[worker] = now + np.minimum(np.maximum(wait_s, state.draws.age[rows]), most_s)
+    wait_s = (now - jobs.troubled_since[job]).clip(FIRST_WAIT_S, most_s)
+    jobs.rests_until[job[jobs.is_out[job]]] = now + wait_s[jobs.is_out[job]]

@@ -1,0 +1,45 @@
+"""Stops the draws of workers that may no longer run them, and gives back the rows that nothing names."""
+
+import numpy as np
+
+from clippool.cell import ending
+from clippool.cell.columns import where
+from clippool.cell.state import State
+from clippool.cell.tables import ACTIVE, OPEN
+from clippool.model.causes import Cause
+from clippool.wire.fleet import Do
+
+
+def stop_barred(state: State, now: float) -> None:
+    """A barred worker's quick outcomes are drawn again, so its draws' ages must say nothing."""
+    draws, rows, state.eligibility.has_narrowed = state.draws, state.in_phase(OPEN), False
+    kind, audience = state.workers.kind[draws.worker[rows]], state.jobs.audience[draws.job[rows]]
+    rows = rows[~state.eligibility.matrix[kind, audience]]
+    is_unsent = draws.owed[rows] == Do.GRANT.value
+    ending.deny(state, rows[is_unsent], now)
+    ending.lose(state, rows[~is_unsent], Cause.PREEMPTED, now, ages_s=np.zeros(np.count_nonzero(~is_unsent)))
+
+
+def tidy(state: State) -> None:
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    if (is_spent := (jobs.stage != 0) & (jobs.stage != ACTIVE)).any():
+        is_spent[draws.job] = False
+        for token in jobs.token[is_spent].tolist():
+            del state.job_rows[token]
+            state.unread.pop(token, None)
+        jobs.free(where(is_spent))
+    if (is_spent := (workers.fate > 0) & (workers.busy == 0)).any():
+        is_spent[draws.worker] = is_spent[draws.loser] = False
+        state.journal.runners = dict(state.journal.runners)  # earlier changes share the old one
+        for key in workers.key[is_spent].tolist():
+            del state.worker_rows[key], state.journal.runners[key]
+        state.seats.size[is_spent] = 0
+        workers.free(where(is_spent))
+    for table in draws, jobs, workers:
+        table.shrink()
+    state.seats.fit(workers.capacity)
+    state.seats.shrink()
+    for arena in state.decks, state.names, state.groups, state.moments:
+        arena.fit(jobs.capacity)
+        arena.shrink()
+    state.eligibility.tidy()
