@@ -104,7 +104,7 @@ class World:
         return answer
 
     def send(self, worker, frame, hello):
-        if not worker.is_cut_off and not (self.loss and self.random.random() < self.loss):
+        if self.gets_through(worker):
             self.links[worker.link] = worker
             self.inbox.append((worker.link, frame, hello))
 
@@ -170,9 +170,11 @@ class World:
     def answer(self):
         for link, data in parts_of(self.call("answers")):
             worker = self.links.get(link)
-            if worker and worker.link == link and not worker.is_cut_off:
-                if not (self.loss and self.random.random() < self.loss):
-                    worker.hear(data)
+            if worker and worker.link == link and self.gets_through(worker):
+                worker.hear(data)
+
+    def gets_through(self, worker):
+        return not (worker.is_cut_off or (self.loss and self.random.random() < self.loss))
 
     def note_grant(self, one):
         if not one.is_trial:
@@ -180,7 +182,8 @@ class World:
             assert row and (row.runner, row.session) == (one.worker.key, one.session), (
                 "a grant was not saved first"
             )
-            assert (key := (one.token, one.rollout, one.draw)) not in self.granted, "a draw was granted twice"
+            key = one.token, one.rollout, one.draw
+            assert key not in self.granted, "a draw was granted twice"
             self.granted.add(key)
 
     def note_start(self, one):

@@ -35,6 +35,7 @@ def note_success(state: State, rows: Array, now: float) -> None:
     jobs.recovered_at[recovered] = jobs.rests_until[recovered] = now
     jobs.streak[job] = jobs.streak_worker[job] = jobs.handed_back[job] = jobs.is_out[job] = 0
     workers.streak[worker] = workers.is_failing[worker] = 0
+    jobs.failed_s[job] = workers.failed_s[worker] = np.inf
 
 
 def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool | Array = True) -> None:
@@ -48,6 +49,8 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     if not len(rows):
         return
     job, worker, is_first = draws.job[rows], draws.worker[rows], ~draws.has_failed[rows]
+    np.minimum.at(jobs.failed_s, job, draws.age[rows])
+    np.minimum.at(workers.failed_s, worker, draws.age[rows])
     _extend_streaks(state, job[is_first], worker[is_first], now)
     is_excused = jobs.is_out[job] | workers.is_failing[worker] | (draws.at[rows] < jobs.recovered_at[job])
     draws.failures[rows] += ~is_excused

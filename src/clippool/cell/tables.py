@@ -106,6 +106,7 @@ class JobTable(Table):
 
     streak = column(np.intp)  # of first failures, since its last score
     streak_worker = column(np.intp)  # the one that had them all, or -1
+    failed_s = column(np.float32, math.inf)  # the least age of those failures
     is_out = column(bool)  # in an outage: all of its draws seem to fail
     recovered_at = column(np.float64, -math.inf)
     handed_back = column(np.intp)  # since its last score
@@ -150,6 +151,7 @@ class WorkerTable(Table):
     expected = column(np.float64, 0, len(SHIFTS))
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
     streak = column(np.intp)  # of failures, since its last score
+    failed_s = column(np.float32, math.inf)
     is_failing = column(bool)
     trials = column(np.intp)  # good ones in a row, or minus the bad ones
     trial_at = column(np.float64, -math.inf)  # when its next one is due

@@ -17,6 +17,7 @@ FIRST_TRIAL = 2**30  # trials are numbered from here
 QUICK_TRIALS = 3  # in a row, for a slow worker to return
 QUICK_HAZARD = 1.0  # a trial is quick if half of its length has no more than this
 FIRST_WAIT_S, MAX_WAIT_S = 0.25, 60.0
+OUTLIVING, OUTLIVING_S = 3, 10.0  # a trial works once it is so many times as old as a failure, and more
 MAX_TRIALS = 64  # that begin at one review
 PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
 
@@ -27,6 +28,12 @@ def review(state: State, now: float) -> None:
     is_long = draws.age[rows] > PATIENCE * jobs.deadline_s[draws.job[rows]]
     is_long |= (workers.slowness[draws.worker[rows]] > 1) & ~_are_quick(state, rows)
     _rest(state, rows[is_long], now)
+    job, worker = draws.job[rows], draws.worker[rows]
+    failed_s = np.where(jobs.is_out[job], jobs.failed_s[job], workers.failed_s[worker])
+    has_outlived = draws.age[rows] > OUTLIVING * failed_s + OUTLIVING_S
+    retries.note_success(state, rows[has_outlived], now)
+    # One that nothing waits for any more only costs money.
+    is_long |= ~(jobs.is_out[job] | workers.is_failing[worker] | (workers.slowness[worker] > 1))
     draws.phase[rows[is_long]], draws.owed[rows[is_long]] = ENDED, Do.STOP
     rows = rows[~is_long]
 
