@@ -1,6 +1,7 @@
 """Three replicas of a job with draws, whose messages a test delivers by hand."""
 
 import math
+import sys
 from random import Random
 
 import numpy as np
@@ -217,6 +218,25 @@ def test_each_job_of_a_write_has_its_own_outcome_and_only_what_was_taken_is_logg
     assert list(written.outcomes) == [FENCED, TAKEN, RETRY, CLOSED, TAKEN, MALFORMED]
     assert replica.out.records[-1] == write_of(cluster.map.version, parts[1], parts[4]._replace(ages=()))
     assert replica.out.wanted == {5}
+
+
+def test_a_write_runs_no_python_for_each_job_or_row():
+    def calls(jobs, rows):
+        replica, counted = (cluster := Cluster()).replicas[A], []
+        for key in range(jobs):
+            replica.on_copy(Copy(key, plain.entry_of(**SPEC, shards=100), [], Reports(), Note(), 0), 0)
+        for stage in GRANTED, SCORED:
+            parts = [
+                Part(key, 1, scores(range(rows), stage=stage, uri=b"uri"), [(0, 0, 1)]) for key in range(jobs)
+            ]
+            write = write_of(cluster.map.version, *parts)
+            sys.setprofile(lambda _, event, __: counted.append(event) if stage == SCORED else None)  # noqa: B023
+            written = take_write(replica, write, 0)
+            sys.setprofile(None)
+            assert set(written.outcomes) == {TAKEN}
+        return len(counted)
+
+    assert calls(2, 1) == calls(100, 20) > 0
 
 
 def test_ages_are_not_logged():

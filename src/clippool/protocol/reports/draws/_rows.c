@@ -65,7 +65,7 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    Py_ssize_t rollouts, metrics, count, changes, ends;
+    Py_ssize_t rollouts, metrics, count, open, changes, ends;
     unsigned long long checksum;
     unsigned int top_epoch;
     uint8_t *marks; /* by rollout. This and the next three come with the first row */
@@ -179,7 +179,7 @@ static void merge(Rows *self, Row row, const char *scores, const char *text) {
             row.seconds = cell->seconds; /* the same grant keeps its age */
     } else
         self->count++, self->sizes[block] += sizeof row + score_bytes(self);
-    self->sizes[block] += size - text_of(cell);
+    self->sizes[block] += size - text_of(cell), self->open += (row.stage == GRANTED) - (cell->stage == GRANTED);
     uint32_t text_at = cell->text_at;
     if (size > text_of(cell))
         text_at = self->text.used, self->text.used += size;
@@ -211,7 +211,7 @@ static void release(Rows *self) {
         PyMem_RawFree(held[at]);
     self->marks = NULL, self->firsts = NULL, self->sums = self->sizes = NULL, self->latest = NULL;
     self->later = self->text = (Heap){0};
-    self->count = self->checksum = 0;
+    self->count = self->open = self->checksum = 0;
 }
 
 /* So that no row of a part can fail once one has been merged. */
@@ -461,6 +461,7 @@ static PyTypeObject RowsType = {
                                   {"clear", (PyCFunction)clear, METH_NOARGS},
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"count", T_PYSSIZET, offsetof(Rows, count), READONLY},
+                                  {"open", T_PYSSIZET, offsetof(Rows, open), READONLY},
                                   {"changes", T_PYSSIZET, offsetof(Rows, changes), READONLY},
                                   {"ends", T_PYSSIZET, offsetof(Rows, ends), READONLY},
                                   {"checksum", T_ULONGLONG, offsetof(Rows, checksum), READONLY},

@@ -9,6 +9,7 @@ class Rows:
     """`ranges` has each metric's least and greatest score, as float64."""
 
     count: int
+    open: int
     changes: int  # how many rows have been added or replaced
     ends: int  # how many of those were not open
     checksum: int  # the sum of its rows' hashes, which leave out the ages

@@ -186,6 +186,8 @@ class DrawTable:
 
     def ages(self) -> bytes:
         """Of the open draws whose ages it remembers, as AGE and in order."""
+        if not self._rows.open:
+            return b""
         marks = self._marks()
         numbers = ((marks == int(Stage.GRANTED)) | (marks >= HAS_LATER)).nonzero()[0].astype("<u4")
         return ages_in(np.frombuffer(self._rows.gather(numbers.tobytes(), b"", False, True)[0], DRAW))
