@@ -25,12 +25,19 @@ def arguments(rng, name, size, odd_share):
     keys = rng.integers(2**64, size=owners, dtype=np.uint64) * (rng.random(owners) < 0.9)
     if odd_share:
         keys = [keys >> np.uint64(50), ~(keys >> np.uint64(60)), keys >> np.uint64(2)][rng.integers(3)]
+    runs = rng.integers(1, rng.choice([3, 30, 257]), size)
+    report = rng.permutation(size).repeat(runs)[:size] if rng.random() >= odd_share else owner
+    tied = rng.choice([3, 1000, 2**32 - (odd_share == 0)])
+    short_keys = tied - 1 - rng.integers(min(tied, rng.choice([2, 2**32])), size=size)
     return {
+        "order_within": [report, short_keys],
+        "parts_of": [report, short_keys],
+        "ranks": [report, [floats(), 1.0 * short_keys][rng.integers(2)]],
         "count": [[array, owner, keys][rng.integers(3)]],
         "most": [-np.abs(floats()) * rng.choice([1, -1], size) ** rng.integers(2)],
         "total": [floats()],
         "dot": [floats(), floats()],
-        "sum_by": [owner, array, owners],
+        "sum_by": [[owner, np.sort(owner)][rng.integers(2)], [array, None][rng.integers(2)], owners],
         "product_by": [owner, any_kind(), owners],
         "max_by": [owner, floats() + 0.0, owners, 0.0],  # which zero is the larger depends on the processor
         "picked": [array, owner],

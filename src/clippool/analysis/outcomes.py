@@ -90,7 +90,7 @@ class Outcomes:
             return Scored.plain(np.zeros(0, np.int64), np.zeros(0))
         rollouts = fit.ages.stand_ins.rollouts
         (slot, report, _), draws, runners = rollouts.scored, rollouts.draws, rollouts.runners
-        is_counted, is_sure = np.ones(len(slot), bool), ~np.isin(slot, draws.lost.slot)
+        is_counted, is_sure = np.ones(len(report), bool), ~draws.is_redrawn[slot]
         if shared := fit.shared:
             in_doubt = (shared.suspects.side != 0) | runners.among(fit.judge.survey.settings.doubted)
             is_counted = ~shared.is_cut[slot]

@@ -8,6 +8,7 @@
 #include <string.h>
 
 #define MAX_LENGTH 8192 /* numpy may sum more in another order, and lets other threads run meanwhile */
+#define MAX_RUN 256 /* of one report's rollouts, which are ranked by comparing every pair */
 #define MAX_ARGUMENTS 8
 #define MAX_BUCKET 16
 #define EACH(at, count) for (Py_ssize_t at = 0, end = (count); at < end; at++)
@@ -15,7 +16,7 @@
 static PyObject *empty, *float64, *int64, *uint64, *boolean, *ndarray, *several;
 
 typedef struct {
-    Py_ssize_t length; /* of every array, but for a table */
+    Py_ssize_t length, most; /* of every array, but for a table */
     struct {
         union { double *floats; int64_t *ints; uint64_t *keys; uint8_t *flags; void *items; };
         char kind;
@@ -52,7 +53,7 @@ static int read_array(Call *call, int at, PyObject *given) {
         PyErr_Clear();
         return 0;
     }
-    int fits = view.ndim == 1 && view.strides[0] == view.itemsize && view.len && view.shape[0] <= MAX_LENGTH &&
+    int fits = view.ndim == 1 && view.strides[0] == view.itemsize && view.len && view.shape[0] <= call->most &&
                !view.format[1] && view.itemsize == (*view.format == '?' ? 1 : 8);
     if (fits)
         call->in[at].items = view.buf, call->in[at].kind = *view.format, call->in[at].size = view.shape[0];
@@ -61,14 +62,18 @@ static int read_array(Call *call, int at, PyObject *given) {
 }
 
 /* `wanted` has a letter for each argument. Arrays: d float64, l int64, L uint64, * any, and t a table of float64 or
-   bool. x is float64, bool or one float, and is read as d. f is a float, n a size, and g a single group. */
+   bool. x is float64, bool or one float, and is read as d. o is float64, bool or None. f is a float, n a size, and g
+   a single group. A + before them all allows longer arrays. */
 static int read_arguments(Call *call, const char *wanted, PyObject *const *given, Py_ssize_t count) {
+    call->most = *wanted == '+' ? wanted++, INT32_MAX : MAX_LENGTH;
     if (count != (Py_ssize_t)strlen(wanted))
         return 0;
     EACH(at, count) {
         __auto_type in = call->in + at;
         const char want = wanted[at];
         in->kind = 0;
+        if (want == 'o' && given[at] == Py_None)
+            continue;
         if (want == 'g') {
             PyObject *found = PyObject_GetAttr(given[at], several);
             Py_XDECREF(found);
@@ -81,7 +86,7 @@ static int read_arguments(Call *call, const char *wanted, PyObject *const *given
             in->number = PyFloat_AS_DOUBLE(given[at]);
         else if (want == 'f' || !read_array(call, at, given[at]))
             return 0;
-        else if (want == 'x' || want == 't' ? in->kind != 'd' && in->kind != '?' : want != '*' && in->kind != want)
+        else if (want == 'x' || want == 't' || want == 'o' ? in->kind != 'd' && in->kind != '?' : want != '*' && in->kind != want)
             return 0;
         else if (want != 't') {
             if (call->length && call->length != in->size)
@@ -207,24 +212,57 @@ PASS(dot, "dd") {
     } \
     return Py_NewRef(call->out[0])
 
-PASS(sum_by, "lxn") { BY_OWNER(0.0, so_far + value); }
-PASS(product_by, "lxn") { BY_OWNER(1.0, so_far * value); }
-PASS(max_by, "lxnf") { BY_OWNER(call->in[3].number, larger(so_far, value)); }
+/* A sum stays in a register for as long as its owner is the same. */
+#define SUM_BY(Sum, type, value) \
+    { \
+        Sum *restrict found = made(call, owners, type); \
+        if (!found) \
+            return NULL; \
+        memset(found, 0, owners * sizeof *found); \
+        for (Py_ssize_t at = 0, length = call->length; at < length;) { \
+            const uint64_t own = owner[at]; \
+            if (own >= owners) \
+                return NULL; \
+            Sum sum = found[own]; \
+            do \
+                sum += value; \
+            while (++at < length && owner[at] == own); \
+            found[own] = sum; \
+        } \
+    }
 
-PASS(picked, "tl") {
+PASS(sum_by, "+lon") {
+    const uint64_t *owner = call->in[0].keys, owners = call->in[2].size;
+    const __auto_type values = call->in[1];
+    static const double as_number[] = {0, 1};
+    if (values.kind == 'd')
+        SUM_BY(double, float64, values.floats[at])
+    else if (values.kind)
+        SUM_BY(double, float64, as_number[values.flags[at] != 0])
+    else
+        SUM_BY(int64_t, int64, 1)
+    return Py_NewRef(call->out[0]);
+}
+
+PASS(product_by, "lxn") { BY_OWNER(1.0, so_far * value); }
+PASS(max_by, "+lxnf") { BY_OWNER(call->in[3].number, larger(so_far, value)); }
+
+PASS(picked, "+tl") {
     const __auto_type table = call->in[0];
     const uint64_t *places = call->in[1].keys;
     void *found = made(call, call->length, table.kind == 'd' ? float64 : boolean);
     if (!found)
         return NULL;
-    EACH(at, call->length) {
-        if (places[at] >= (uint64_t)table.size)
-            return NULL;
-        if (table.kind == 'd')
-            ((double *)found)[at] = table.floats[places[at]];
-        else
-            ((uint8_t *)found)[at] = table.flags[places[at]];
+#define PICK(Item) \
+    EACH(at, call->length) { \
+        if (places[at] >= (uint64_t)table.size) \
+            return NULL; \
+        ((Item *)found)[at] = ((const Item *)table.items)[places[at]]; \
     }
+    if (table.kind == 'd')
+        PICK(double)
+    else
+        PICK(uint8_t)
     return Py_NewRef(call->out[0]);
 }
 
@@ -313,10 +351,130 @@ PASS(moments, "gddd") {
     return Py_BuildValue("ddddd", sums[0], sums[1], sums[2], sums[3], largest);
 }
 
+/* One report's rollouts, which lie together. */
+typedef struct { int32_t start, size; } Run;
+typedef int32_t Keys __attribute__((vector_size(16)));
+typedef double Values __attribute__((vector_size(16)));
+typedef int64_t Counts __attribute__((vector_size(16)));
+
+/* By report, for the first argument. NULL if a report's rollouts are scattered or too many. */
+static Run *runs_of(Call *call, Py_ssize_t *reports) {
+    const uint64_t *report = call->in[0].keys, room = 4 * call->length + MAX_LENGTH;
+    Run *runs = scratch(call, room * sizeof *runs);
+    *reports = 0;
+    for (Py_ssize_t at = 0, start = 0; runs && start < call->length; start = at) {
+        const uint64_t own = report[start];
+        while (++at < call->length && report[at] == own);
+        if (own >= room || at - start > MAX_RUN)
+            return NULL;
+        for (; (uint64_t)*reports <= own; ++*reports)
+            runs[*reports] = (Run){0, 0};
+        if (runs[own].size)
+            return NULL;
+        runs[own] = (Run){start, at - start};
+    }
+    return runs;
+}
+
+/* The stable order of a run's keys, by counting those that come before each. 0 unless all are under 2^32 - 1. */
+static int order_run(const uint64_t *given, int32_t size, int32_t *order) {
+    int32_t keys[MAX_RUN + 8], before[8];
+    EACH(at, size) {
+        if (given[at] >= UINT32_MAX)
+            return 0;
+        keys[at] = (int64_t)given[at] + INT32_MIN;
+    }
+    memset(keys + size, 0, 8 * sizeof *keys);
+    for (int32_t first = 0; first < size; first += 8) {
+        Keys own[2], counts[2] = {0}, ahead = first + (Keys){0, 1, 2, 3};
+        memcpy(own, keys + first, sizeof own);
+        for (int32_t at = 0; at < size; at++, ahead -= 1) { /* a true comparison is -1 */
+            counts[0] -= keys[at] < own[0] - (ahead > 0);
+            counts[1] -= keys[at] < own[1] - (ahead > -4);
+        }
+        memcpy(before, counts, sizeof before);
+        EACH(lane, size - first < 8 ? size - first : 8) order[before[lane]] = first + lane;
+    }
+    return 1;
+}
+
+PASS(order_within, "+ll") {
+    Py_ssize_t reports;
+    const Run *runs = runs_of(call, &reports);
+    int64_t *found = runs ? made(call, call->length, int64) : NULL;
+    int32_t order[MAX_RUN];
+    if (!found)
+        return NULL;
+    EACH(report, reports) {
+        const Run run = runs[report];
+        if (!order_run(call->in[1].keys + run.start, run.size, order))
+            return NULL;
+        EACH(at, run.size) *found++ = run.start + order[at];
+    }
+    return Py_NewRef(call->out[0]);
+}
+
+PASS(parts_of, "+ll") {
+    Py_ssize_t reports, parts = 0;
+    const Run *runs = runs_of(call, &reports);
+    int64_t *columns[4]; /* all but the first are cut to the number of parts */
+    int32_t order[MAX_RUN];
+    EACH(at, 4) if (!runs || !(columns[at] = made(call, call->length, int64))) return NULL;
+    EACH(report, reports) {
+        const Run run = runs[report];
+        const int64_t *runner = call->in[1].ints + run.start;
+        if (!order_run(call->in[1].keys + run.start, run.size, order))
+            return NULL;
+        int64_t last = -1, size = 0;
+        EACH(at, run.size) {
+            const int64_t own = runner[order[at]], is_new = own != last;
+            parts += is_new, size = is_new ? 1 : size + 1, last = own;
+            columns[0][run.start + order[at]] = parts - 1;
+            columns[1][parts - 1] = report, columns[2][parts - 1] = own, columns[3][parts - 1] = size;
+        }
+    }
+    EACH(at, 3) {
+        PyObject *cut = PySequence_GetSlice(call->out[1 + at], 0, parts);
+        if (!cut)
+            return NULL;
+        Py_SETREF(call->out[1 + at], cut);
+    }
+    return PyTuple_Pack(4, call->out[0], call->out[1], call->out[2], call->out[3]);
+}
+
+PASS(ranks, "+ld") {
+    Py_ssize_t reports;
+    const Run *runs = runs_of(call, &reports);
+    double *found = runs ? made(call, call->length, float64) : NULL, values[MAX_RUN + 4];
+    if (!found)
+        return NULL;
+    EACH(report, reports) {
+        const Run run = runs[report];
+        EACH(at, run.size) if (isnan(values[at] = call->in[1].floats[run.start + at])) return NULL;
+        memset(values + run.size, 0, 4 * sizeof *values);
+        for (int32_t first = 0; first < run.size; first += 4) {
+            Values own[2];
+            Counts leads[2] = {0};
+            int64_t lead[4];
+            memcpy(own, values + first, sizeof own);
+            EACH(at, run.size) {
+                const Values other = {values[at], values[at]};
+                leads[0] += (Counts)(other > own[0]) - (Counts)(other < own[0]);
+                leads[1] += (Counts)(other > own[1]) - (Counts)(other < own[1]);
+            }
+            memcpy(lead, leads, sizeof lead);
+            EACH(lane, run.size - first < 4 ? run.size - first : 4)
+                found[run.start + first + lane] = (double)lead[lane] / run.size;
+        }
+    }
+    return Py_NewRef(call->out[0]);
+}
+
 #define METHOD(name) {#name, (PyCFunction)(void *)name, METH_FASTCALL | METH_KEYWORDS, NULL}
 static PyMethodDef methods[] = {
     METHOD(count), METHOD(most), METHOD(total), METHOD(dot), METHOD(sum_by), METHOD(product_by), METHOD(max_by),
-    METHOD(picked), METHOD(fade), METHOD(ranked), METHOD(weighed), METHOD(moments), {NULL},
+    METHOD(picked), METHOD(fade), METHOD(ranked), METHOD(weighed), METHOD(moments), METHOD(order_within),
+    METHOD(parts_of), METHOD(ranks), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_passes", NULL, 0, methods};
 

@@ -66,7 +66,9 @@ class Ages:
         if not (self.stand_ins.has_cut_short and len(at := self.stand_ins.timed.report)):
             return None
         nobody = np.zeros(len(at), bool)
-        return clocks_of(self.stand_ins) if self._tests_workers else Clocks(nobody, nobody, at[:0])
+        if not self._tests_workers:
+            return Clocks(nobody, nobody, at[:0])
+        return self.stand_ins.once("clocks", partial(clocks_of, self.stand_ins))
 
     def _tasks(self, left_out: Mask, stand_ins: StandIns) -> list[Tasks]:
         """For E, for any other E or U that a neighbour may have, and for U if that differs.
@@ -75,7 +77,9 @@ class Ages:
         """
         if (shared := self._shared) and count(shared.cut_runners):
             stand_ins = stand_ins.after_cut(shared.is_cut, shared.loses_age, shared.shift, shared.is_censored)
-        if stand_ins is not self.stand_ins:
+        if not count(left_out):
+            left_out = np.zeros(len(stand_ins.timed.slot), bool)
+        elif stand_ins is not self.stand_ins:
             own, (report, slot, *_) = self.stand_ins.timed.only(left_out), stand_ins.timed
             left_out = np.where(slot < 0, np.isin(report, own.report), np.isin(slot, own.slot))
         timed, n = stand_ins.timed, np.maximum(self._reports.n, FEW_ROLLOUTS)
@@ -192,11 +196,11 @@ class Ages:
             judge.survey.size,
             self.stand_ins.timed,
         )
-        unsure, of_values = self._sum(timed.report[clocks.may_be_false], None), fixed.of_values
+        unsure, of_values = self._sum(timed.report.compress(clocks.may_be_false), None), fixed.of_values
         cost = size * fixed.of_report
         if shared:  # a report that loses only some of its rollouts is like a new one
             left = np.maximum(self._reports.n - unsure - shared.most_cut, 1)
-            moved = np.minimum(self._sum(timed.report[timed.was_cut_short], None) / left, 1.0)
+            moved = np.minimum(self._sum(timed.report.compress(timed.was_cut_short), None) / left, 1.0)
             as_heir = groups.each((fixed.of_new - fixed.reach) * judge.survey.max_size)
             cost = cost + (size * moved * fixed.reach + as_heir) * (
                 shared.is_shared & self.stand_ins.is_kind[BY_ROLLOUT] | shared.may_be_censored
@@ -234,6 +238,10 @@ class Ages:
         return np.array([*map(limit, KINDS), limit(BY_ROLLOUT) + side * survey.shift * (not ends)])
 
 
+def _is_any(share: Floats) -> bool:
+    return bool(count(share) if isinstance(share, np.ndarray) else share)
+
+
 class _Blend:
     """The weighted mean of the corrections E and U. A neighbour may weigh them in any other way."""
 
@@ -259,12 +267,14 @@ class _Blend:
         self._groups, self._weight = judge.reports.groups, judge.reports.groups.sum(weights)
 
     def _by_group(self, parts: Parts, figure: Callable[[Found], Floats]) -> Floats:
-        return sum(share * figure(one) for share, one in parts if np.any(share))
+        return sum(share * figure(one) for share, one in parts if _is_any(share))
 
     def _by_report(self, parts: Parts, figure: Callable[[Found], Floats]) -> Floats:
         each = self._groups.each
         return sum(
-            (each(share) if np.ndim(share) else share) * figure(one) for share, one in parts if np.any(share)
+            (each(share) if isinstance(share, np.ndarray) and share.ndim else share) * figure(one)
+            for share, one in parts
+            if _is_any(share)
         )
 
     @property

@@ -16,10 +16,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.kaplan_meier import length_keys
+from clippool.pooling.kaplan_meier import lasts, length_keys
+from clippool.pooling.passes import parts_of, picked, sum_by
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count, total
 from clippool.pooling.stand_ins import StandIns
-from clippool.pooling.within_tasks import numbered
 
 FAR, FAR_SHARE, MIN_GROUP = 32.0, 0.75, 8
 MORE_OFTEN = 8.0  # a draw that is truly `FAR` times as long is preempted at least this times as often
@@ -37,31 +37,38 @@ class Clocks(NamedTuple):
 def clocks_of(stand_ins: StandIns) -> Clocks:
     timed, runners, reports = stand_ins.timed, stand_ins.rollouts.runners, stand_ins.rollouts.reports
     part, of_part = timed.report, runners.of_report[reports.rows]  # a part is one worker's, of one report
-    runner = of_part[part]
     if count(runners.is_shared):
-        runner = np.where(timed.slot < 0, runner, runners.of_slot[timed.slot])
-        of_part, part, _ = numbered(timed.report * runners.count + runner)
-        of_part %= runners.count
+        runner = runners.of_slot.take(timed.slot)
+        if count(is_whole := timed.slot < 0):
+            runner = np.where(is_whole, of_part[part], runner)
+        part, _, of_part, size = parts_of(timed.report, runner)
+    else:
+        runner, size = of_part[part], sum_by(part, None, len(of_part))
 
-    def in_parts(among: Mask | None) -> Floats:
-        return np.bincount(part if among is None else part[among], minlength=len(of_part))
+    def of_runner(among: Mask, weighs_size: bool = False) -> Floats:
+        """The sum of these rollouts' shares of their parts. A part weighs 1, or its size up to `MAX_SAY`."""
+        if not count(among):
+            return np.zeros(runners.count)
+        hit = np.sort(part.compress(among))
+        ends = lasts(hit)
+        rollouts, hit = ends - np.append(-1, ends[:-1]), hit[ends]
+        shares = rollouts * (np.minimum(size[hit], MAX_SAY) if weighs_size else 1) / size[hit]
+        return sum_by(of_part[hit], shares, runners.count) * runners.is_named
 
-    def of_runner(values: Floats) -> Floats:
-        return np.bincount(of_part, values, runners.count) * runners.is_named
-
-    size, hit = in_parts(None), in_parts(timed.was_cut_short)
-    sent, size = of_runner(size > 0), np.maximum(size, 1)
+    sent, ran = (
+        sum_by(of_part, own, runners.count) * runners.is_named
+        for own in (size > 0, np.minimum(size, MAX_SAY))
+    )
     is_long, is_short, may_be_far = _far_lengths(stand_ins)
-    long, short, at_most = (of_runner(in_parts(own) / size) for own in (is_long, is_short, may_be_far))
-    is_usual, own_rate = ~(is_long | is_short), of_runner(hit / size) / np.maximum(sent, 1)
+    long, short, at_most = map(of_runner, (is_long, is_short, may_be_far))
+    is_usual, own_rate = ~(is_long | is_short), of_runner(timed.was_cut_short) / np.maximum(sent, 1)
     rate = count(timed.was_cut_short & is_usual) / max(count(is_usual), 1)
     is_false = (long + short >= np.maximum(FAR_SHARE * sent, WITNESSES)) & np.where(
         long >= short, own_rate < min(MORE_OFTEN * rate, FAR_SHARE), MORE_OFTEN * own_rate > rate
     )
     may_be_false = at_most + 1.001 >= np.maximum(FAR_SHARE * sent, WITNESSES)
 
-    say = np.minimum(in_parts(None), MAX_SAY)
-    ran, censored = of_runner(say), of_runner(in_parts(timed.is_censored) * say / size)
+    censored = of_runner(timed.is_censored, weighs_size=True)
     limit = np.maximum(CENSORED_SHARE * ran, (ran + DEVIATIONS * np.sqrt(ran)) / 2)
     limit = np.maximum(limit, DEVIATIONS * DEVIATIONS)
     # A worker that joined late may have run nothing but the stand-ins of stragglers.
@@ -73,7 +80,7 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
         is_false |= are_many & _outnumber(stand_ins, runner, are_many)
     may_be_false |= censored + MAX_SAY + 0.001 > limit
     accused = is_false & (sent >= MIN_GROUP) & (own_rate > 0)
-    return Clocks(is_false[runner], may_be_false[runner], accused.nonzero()[0])
+    return Clocks(picked(is_false, runner), picked(may_be_false, runner), accused.nonzero()[0])
 
 
 def _outnumber(stand_ins: StandIns, runner: Ints, suspects: Mask) -> Mask:
@@ -101,7 +108,8 @@ def _far_lengths(stand_ins: StandIns) -> tuple[Mask, Mask, Mask]:
 
     def level(rank: int) -> Floats:
         found = medians.take(middle + rank, mode="clip")
-        return np.where(counts + abs(rank) >= MIN_GROUP, found, np.nan).repeat(rollouts)
+        found = np.where(counts + abs(rank) >= MIN_GROUP, found, np.nan)
+        return found.repeat(rollouts) if len(found) > 1 else found
 
     seconds, median = timed.seconds, level(0)
     may_be_far = (seconds > FAR * level(-1)) | (FAR * seconds < level(1))

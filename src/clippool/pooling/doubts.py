@@ -100,7 +100,7 @@ def _if_doubted_are_broken(interval: Interval) -> None:
     if fit.ages:  # unless a report says who ran each rollout, a helper may have run nearly all
         kept = kept * ~fit.ages.stand_ins.rollouts.runners.helpers_among(names)[1][reports.rows]
     if (shared := fit.shared) and count(is_doubted := shared.rollouts.runners.among(names)):
-        shift, is_emptied = shared.without(is_doubted[shared.shared.runner])
+        shift, is_emptied = shared.without(shared.ran_by(is_doubted))
         kept = np.where(shared.is_shared, fit.kept * ~is_emptied, kept)
         if most(kept):
             interval.consider_rollouts("workers_doubted", shift, kept)

@@ -15,6 +15,7 @@ from clippool.model.causes import Cause
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT
 from clippool.pooling.killers import may_have_killed
+from clippool.pooling.passes import max_by, sum_by
 from clippool.pooling.provenances import Provenances, Ragged
 from clippool.pooling.reports import MAX_N, Floats, Ints, Mask, Range, count, total
 
@@ -30,6 +31,14 @@ def values_of(column: Ragged, reports: Mask) -> Any:
     if count(column.sizes * ~reports):
         return column.values.compress(reports.repeat(column.sizes))
     return column.values
+
+
+def _distinct(keys: Ints) -> tuple[Ints, Ints, Ints]:
+    """As `np.unique` with the index and the inverse. Lost draws are mostly in order already."""
+    if count(keys[1:] < keys[:-1]):
+        return np.unique(keys, return_index=True, return_inverse=True)
+    first = (is_first := np.append(True, keys[1:] != keys[:-1])).nonzero()[0]
+    return keys[first], first, is_first.cumsum() - 1
 
 
 class Lost(NamedTuple):
@@ -54,16 +63,18 @@ class LostDraws(NamedTuple):
     place: Ints  # in `Provenances.lost`
 
     def only(self, chosen: Mask) -> "LostDraws":
-        return LostDraws._make(column[chosen] for column in self)
+        return self if count(chosen) == len(chosen) else LostDraws._make(own[chosen] for own in self)
 
     def summed(self) -> Lost:
         """A stand-in that ended before the first draw's age has no say, however it ended."""
-        owners, first, place = np.unique(self.owner, return_index=True, return_inverse=True)
-        np.maximum.at(oldest := np.zeros(len(owners)), place, age_s := self.age_s)
+        if not len(age_s := self.age_s):
+            return Lost(_NO_PLACES, age_s, age_s, _NONE, _NONE, _NONE)
+        owners, first, place = _distinct(self.owner)
+        oldest = max_by(place, age_s, len(owners), 0.0)
         has_say = (age_s == 0) | (age_s >= age_s[first][place])
         kinds = self.is_censored, self.is_cut_short
-        are_all = (np.bincount(place, has_say & ~own, len(owners)) == 0 for own in kinds)
-        in_doubt = np.bincount(place, has_say & self.in_doubt, len(owners)) > 0
+        are_all = (sum_by(place, has_say & ~own, len(owners)) == 0 for own in kinds)
+        in_doubt = sum_by(place, has_say & self.in_doubt, len(owners)) > 0
         return Lost(owners, oldest, age_s[first], next(are_all), next(are_all), in_doubt)
 
 
@@ -104,7 +115,10 @@ class Draws:
         is_censored &= ~is_killer
         self.was_blamed, self.was_running = has_crashed | is_killer, in_doubt & (cause == Cause.RETRIED.value)
         is_every, slot = rollout == EVERY_ROLLOUT, (self.slots.cumsum() - self.slots)[report] + rollout
-        in_slot, start = ~is_every & (rollout < self.slots[report]), report.searchsorted(report)
+        in_slot, start = (
+            ~is_every & (rollout < self.slots[report]),
+            (lost.sizes.cumsum() - lost.sizes)[report],
+        )
         each = LostDraws(slot, age_s, is_censored, is_cut_short, in_doubt, np.arange(len(slot)))
         self.every = each._replace(owner=report)
         self.in_slots = each.only(in_slot)
@@ -112,13 +126,13 @@ class Draws:
         def earlier(among: Mask) -> Ints:
             """For each lost draw, how many of these its report lists before it."""
             before: Ints = among.cumsum() - among
-            return before - before[start]
+            return before - before.take(start)
 
         def by_report(among: Mask) -> Floats:
-            return np.bincount(report, among, len(n))
+            return sum_by(report, among, len(n))
 
         is_first, is_reached = np.zeros(len(slot), bool), earlier(is_every) == 0
-        is_first[np.unique(report * 2**32 + rollout, return_index=True)[1]] = True
+        is_first[_distinct(report * 2**32 + rollout)[1]] = True
         self.was_first = is_first
         has_score = (unscored[report] == 0) | (cause != Cause.OVERDUE.value)
         has_score[in_slot] = ~np.isnan(self._slot_scores[slot[in_slot]]).all(axis=1)
@@ -141,6 +155,13 @@ class Draws:
     @cached_property
     def slot_report(self) -> Ints:
         return np.arange(len(self.slots)).repeat(self.slots)
+
+    @cached_property
+    def is_redrawn(self) -> Mask:
+        """Which slots lost a draw."""
+        found = np.zeros(len(self.slot_report), bool)
+        found[self.lost.slot] = True
+        return found
 
     def turn_of(self, slot: Ints) -> Ints:
         """Each slot's number in its report. The slot -1 has 0."""
@@ -172,8 +193,11 @@ class Draws:
         return seconds
 
     def _seconds(self, reports: Mask, places: Mask) -> Floats:
-        given, seconds = values_of(self.given.seconds, reports), np.full(len(places), np.nan, np.float32)
-        seconds[places] = np.where((given >= 0) & (given <= MAX_S), given, np.nan)
+        given = values_of(self.given.seconds, reports)
+        if count(is_valid := (given >= 0) & (given <= MAX_S)) == len(places):
+            return given
+        seconds = np.full(len(places), np.nan, np.float32)
+        seconds[places] = np.where(is_valid, given, np.nan)
         return seconds
 
     def forget(self, metric: int, slots: Mask) -> None:
@@ -183,7 +207,7 @@ class Draws:
 
     def sum(self, by_slot: Floats) -> Floats:
         """Over each report's slots."""
-        return np.bincount(self.slot_report, by_slot, len(self.slots))
+        return sum_by(self.slot_report, by_slot, len(self.slots))
 
     def slot_scores(self, metric: int, x: Floats, n: Floats, value_range: Range | None) -> tuple[Floats, Any]:
         """One metric's score in each slot, or 0, and which slots have one.
@@ -193,7 +217,11 @@ class Draws:
         low, high = value_range or (-MAX_ESTIMATE, MAX_ESTIMATE)
         given = self._slot_scores[:, self._columns[metric]]
         is_scored = (given >= low) & (given <= high)
-        scores = np.where(is_scored, given, 0.0)
-        counts = self.sum(is_scored)
-        fits = (counts == n) & (np.abs(self.sum(scores) - x * counts) <= ROUNDING * self.sum(np.abs(scores)))
-        return scores, is_scored & fits.repeat(self.slots)
+        if count(is_scored) == len(given):
+            scores, counts = np.ascontiguousarray(given), self.slots
+        else:
+            scores, counts = np.where(is_scored, given, 0.0), self.sum(is_scored)
+        sums = self.sum(scores)
+        sizes = sums if low >= 0 else self.sum(np.abs(scores))
+        fits = (counts == n) & (np.abs(sums - x * counts) <= ROUNDING * sizes)
+        return scores, is_scored if count(fits) == len(fits) else is_scored & fits.repeat(self.slots)

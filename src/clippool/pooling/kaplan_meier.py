@@ -23,6 +23,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.pooling import chain
+from clippool.pooling.passes import picked, sum_by
 from clippool.pooling.reports import TINY, Floats, Ints, Mask, count, total
 
 LAST_SURVIVORS = 4  # among more, an unfair heir takes little
@@ -41,10 +42,15 @@ ANY = -np.inf, np.inf
 
 def length_keys(part: Ints | int, seconds: Floats) -> Ints:
     """Integers that sort by `part` and then by length. The lowest bit is free."""
-    keys: Ints = (
-        part << 32 | (seconds.astype(np.float32) + np.float32(0)).view(np.uint32).astype(np.int64) << 1
-    )
-    return keys
+    keys: Ints = (seconds.astype(np.float32, copy=False) + np.float32(0)).view(np.uint32).astype(
+        np.int64
+    ) << 1
+    return part << 32 | keys if isinstance(part, np.ndarray) or part else keys
+
+
+def lasts(task: Ints) -> Ints:
+    """The place of each task's last rollout."""
+    return np.append(task[1:] != task[:-1], len(task) > 0).nonzero()[0]
 
 
 def in_order(seconds: Floats) -> Ints:
@@ -62,13 +68,17 @@ def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
     """
     at = passes_on.nonzero()[0]
     own = np.append(-1, task[at])
-    share = 1 / np.maximum(task.searchsorted(own[1:], "right") - at - 1, 1)
+    end = task.searchsorted(own[1:], "right")
+    share = 1 / np.maximum(end - at - 1, 1)
     factor, inherited, step = np.append(1.0, 1 + share), np.append(0.0, share * is_censored[at]), 1
     while count(is_same := own[step:] == own[:-step]):  # composes the steps of each task, by doubling
         inherited[step:] += factor[step:] * inherited[:-step] * is_same
         factor[step:], step = factor[step:] * np.where(is_same, factor[:-step], 1.0), 2 * step
-    before = passes_on.cumsum() - passes_on
-    return 1 + inherited[before] * (own[before] == task)
+    # Each one's W holds from the next rollout up to the next that passes on, or to the end of its task.
+    edges, gains = np.zeros(2 * len(at) + 2, np.int64), np.ones(2 * len(at) + 1)
+    edges[1::2], gains[1::2] = np.append(at + 1, len(task)), 1 + inherited[1:]
+    edges[2::2] = np.minimum(end, edges[3::2])
+    return gains.repeat(edges[1:] - edges[:-1])
 
 
 def in_turn(
@@ -84,7 +94,7 @@ def in_turn(
     >>> [own.tolist() for own in found]
     [[1.0, 2.0, 1.0], [1, 2], [-1, 1]]
     """
-    last = np.diff(task, append=-1).nonzero()[0]
+    last = lasts(task)
     start = np.append(0, last[:-1] + 1)
     first = np.maximum(start, last + 1 - LAST_SURVIVORS)
     at = last + np.arange(1 - LAST_SURVIVORS, 1)[:, None]
@@ -141,7 +151,11 @@ class _Level:
     def __init__(self, part: Ints, sample: Longest, censored: Ints) -> None:
         keys = length_keys(part, sample.seconds)
         order = keys[censored].argsort(kind="stable")
-        ascending, self.part, self.size = keys[censored][order], part[censored], len(order) + part.max() + 2
+        ascending, self.part, self.size = (
+            keys[censored][order],
+            part[censored],
+            len(order) + int(part.max()) + 2,
+        )
         self.place = self.part.copy()
         self.place[order] += np.arange(len(order))
         self.start = ascending.searchsorted(length_keys(part, sample.alone_from), "right") + part
@@ -149,20 +163,22 @@ class _Level:
         self.end, self.first_tied = np.maximum(end, self.start), end[censored]
         self._heirs = (self.end > self.start).nonzero()[0]
         self._ranges = self.start[self._heirs], self.end[self._heirs]
+        self._has_heirs = self._running(None) > 0
 
     def _running(self, values: Floats) -> Floats:
         start, end = self._ranges
-        return (np.bincount(start, values, self.size) - np.bincount(end, values, self.size)).cumsum()
+        return (sum_by(start, values, self.size) - sum_by(end, values, self.size)).cumsum()
 
     def of_heirs(self, values: Floats) -> Floats:
         """For each censored rollout, the sum of its heirs' values."""
-        values = values[self._heirs]
-        return (self._running(values) * (self._running(values != 0) > 0))[self.place]
+        values = picked(values, self._heirs)
+        has_heirs = self._has_heirs if count(values) == len(values) else self._running(values != 0) > 0
+        return picked(self._running(values) * has_heirs, self.place)
 
     def as_heir(self, values: Floats) -> Floats:
         """For each rollout, the sum of the values of the censored rollouts whose heir it is."""
-        sums = np.bincount(self.place + 1, values, self.size).cumsum()
-        return sums[self.end] - sums[self.start]
+        sums = sum_by(self.place + 1, values, self.size).cumsum()
+        return picked(sums, self.end) - picked(sums, self.start)
 
 
 class Heirs:

@@ -14,7 +14,7 @@ from clippool.pooling.interval import Interval
 from clippool.pooling.reports import WITNESSES, Floats, Range, Settings, Workers, count
 from clippool.pooling.rollout_doubts import if_named_are_broken
 from clippool.pooling.rollouts import Rollouts, Runners
-from clippool.pooling.shared_shards import SharedShards, Suspects, excused, rank_test, shared_of
+from clippool.pooling.shared_shards import SharedShards, Suspects, excused, rank_test
 from clippool.pooling.stand_ins import StandIns
 from clippool.pooling.survey import Survey
 from clippool.pooling.within_tasks import WithinTasks
@@ -61,7 +61,7 @@ class Listed:
         for at, own in tested:
             rollouts = self._rollouts[at]
             if at not in self._tests:
-                self._tests[at] = rank_test(rollouts, shared_of(rollouts)[1])
+                self._tests[at] = rank_test(rollouts, rollouts.shared)
             if self._shared >= WITNESSES:
                 test = self._tests[at]
                 own.excuse(

@@ -18,6 +18,7 @@ from clippool.pooling.kaplan_meier import (
     in_order,
 )
 from clippool.pooling.own_task import Tasks
+from clippool.pooling.passes import picked
 from clippool.pooling.reports import TINY, Floats, count, total
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, StandIns
 from clippool.pooling.survey import fade
@@ -229,7 +230,7 @@ class Found:
         tasks, report, n = self.tasks, self.tasks.timed.report, self.tasks.n
         weight = tasks.weight.copy()
         weight[tasks.last] += self._passed.inherited / self._unit * ~self._sample.is_censored
-        weighted = weight * (tasks.residual - tasks.shift[report]) * tasks.timed.has_score
+        weighted = weight * (tasks.residual - picked(tasks.shift, report)) * tasks.timed.has_score
         added = self._sum(report, weighted * weighted - tasks.residual * tasks.residual)
         added = added / (n * np.maximum(n - 1, 1)) + self._filled * self._filled
         return np.where(self._kind == WHOLE, self.influence * self.influence, added) * tasks.is_used

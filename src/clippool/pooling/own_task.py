@@ -5,8 +5,10 @@ import numpy as np
 from clippool.pooling.kaplan_meier import (
     Heirs,
     in_turn,
+    lasts,
     within_tasks,
 )
+from clippool.pooling.passes import picked
 from clippool.pooling.reports import Floats, Mask, count
 from clippool.pooling.stand_ins import WHOLE, StandIns
 
@@ -22,7 +24,8 @@ class Tasks:
     def __init__(self, stand_ins: StandIns, left_out: Mask, is_even: bool, is_large: bool) -> None:
         self.is_large, self.favours_rollouts = is_large, is_large and not is_even
         timed, by_report, is_whole = stand_ins.timed, stand_ins.rollouts.sum, stand_ins.is_kind[WHOLE]
-        self.is_used = by_report(timed.report[timed.has_score & ~left_out], None) >= 2 - is_whole
+        scored = by_report(timed.report, timed.has_score & ~left_out)
+        self.is_used = scored >= 2 - is_whole
         if count(left_out):
             timed = timed.only(~(left_out & self.is_used[timed.report]))
         is_hit = timed.was_cut_short & (timed.slot < 0)
@@ -36,19 +39,22 @@ class Tasks:
         if is_even and is_large:
             timed = stand_ins.without_last(timed)
         self.timed, report = timed, timed.report
-        self.n = np.maximum(by_report(report, timed.has_score), 1.0)
+        self.n = np.maximum(by_report(report, timed.has_score) if count(left_out) else scored, 1.0)
         self.mean = by_report(report, timed.residual) / self.n  # less the report's own
-        self.residual = (timed.residual - self.mean[report]) * timed.has_score
+        self.residual = timed.residual - picked(self.mean, report)
+        if count(timed.has_score) < len(report):
+            self.residual *= timed.has_score
         self.gain = within_tasks(report, timed.is_censored, timed.passes_on)
         if self.favours_rollouts:
             self.gain, last, shorter = in_turn(
                 report, timed.slot, timed.is_censored, timed.passes_on, self.gain
             )
         else:
-            last = np.diff(report, append=-1).nonzero()[0]
+            last = lasts(report)
             shorter = np.where(np.diff(last, prepend=-1) > 1, last - 1, -1)
-        self.weight = np.where(timed.passes_on, ~timed.is_censored, self.gain)  # that each one keeps
-        self.censored = by_report(report[timed.is_censored], None)
+        self.weight, at = self.gain.copy(), timed.passes_on.nonzero()[0]  # that each one keeps
+        self.weight[at] = ~timed.is_censored[at]
+        self.censored = by_report(report.compress(timed.is_censored), None)
 
         self.last = last
         self.heirs: Heirs | None = None  # kept for each set of weights

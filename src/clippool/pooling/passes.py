@@ -57,7 +57,8 @@ def dot(one: Floats, other: Floats) -> Floats:
 
 
 @_native
-def sum_by(owner: Ints, values: Floats, owners: int) -> Floats:
+def sum_by(owner: Ints, values: Floats | None, owners: int) -> Floats:
+    """With no values, it counts."""
     return np.bincount(owner, values, owners)
 
 
@@ -123,3 +124,35 @@ def moments(groups: _Groups, parts: Floats, terms: Floats, errors: Floats) -> tu
     squares = terms * terms
     sums = map(groups.sum, (parts * parts, np.square(parts * errors), squares, squares * terms))
     return *sums, groups.max(squares)
+
+
+@_native
+def order_within(report: Ints, keys: Ints) -> Ints:
+    """The stable order by report, and then by these keys of 32 bits."""
+    return (report << 32 | keys).argsort(kind="stable")
+
+
+@_native
+def parts_of(report: Ints, runner: Ints) -> tuple[Ints, Ints, Ints, Ints]:
+    """Numbers the distinct pairs in order. Gives each one's number, and each number's pair and count."""
+    ascending, is_new = (
+        (keys := report << 32 | runner)[order := keys.argsort(kind="stable")],
+        np.ones(len(keys), bool),
+    )
+    np.not_equal(ascending[1:], ascending[:-1], out=is_new[1:])
+    sizes, places = np.diff(starts := is_new.nonzero()[0], append=len(keys)), np.empty(len(keys), np.int64)
+    places[order] = np.arange(len(starts)).repeat(sizes)
+    return places, ascending[starts] >> 32, ascending[starts] & (2**32 - 1), sizes
+
+
+@_native
+def ranks(report: Ints, values: Floats) -> Floats:
+    """For each value, the share of its report's values that are below it, less the share above."""
+    with np.errstate(over="ignore"):
+        short = values.astype(np.float32) + np.float32(0)
+    if ((short == values) & (values >= 0)).all():  # as lengths and passes are
+        level, *_, ties = parts_of(report, short.view(np.int32).astype(np.int64))
+    else:
+        level, *_, ties = parts_of(report, np.unique(values, return_inverse=True)[1])
+    sizes = np.bincount(report)
+    return ((2 * ties.cumsum() - ties)[level] - (2 * sizes.cumsum() - sizes)[report]) / sizes[report]

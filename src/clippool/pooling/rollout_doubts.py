@@ -42,7 +42,7 @@ def if_named_are_broken(interval: Interval, is_named: Mask) -> None:
     fit = interval.fit
     if not (shared := fit.shared) or not count(is_named := is_named | shared.cut_runners):
         return
-    shift, is_emptied = shared.without(is_named[shared.shared.runner])
+    shift, is_emptied = shared.without(shared.ran_by(is_named))
     if count(shift) or count(is_emptied & (fit.kept > 0)):
         is_out = np.where(shared.is_shared, is_emptied, is_named[shared.owner])
         interval.consider_rollouts("workers_counted", shift, fit.kept * ~is_out)
@@ -54,9 +54,10 @@ def _if_cut_workers_lost_draws(interval: Interval, shared: SharedShards) -> None
     Those can undo no more than the correction for age, and no more than they would at the range's other end.
     """
     fit, rollouts, lost = interval.fit, shared.rollouts, shared.rollouts.draws.in_slots
-    is_open = lost.is_cut_short & (rollouts.runners.of_lost < 0) & ~shared.loses_age
-    firsts = np.setdiff1d(shared.is_cut.nonzero()[0], lost.owner)
-    if not (fit.age_correction and count(is_open) and len(firsts)):
+    firsts = (shared.is_cut & ~rollouts.draws.is_redrawn).nonzero()[0]
+    if not (fit.age_correction and len(firsts)):
+        return
+    if not count(lost.is_cut_short & (rollouts.runners.of_lost < 0) & ~shared.loses_age):
         return
     reports, weights = fit.judge.reports, fit.kept * fit.full
     cut = rollouts.sum(rollouts.report_of(firsts), None) / reports.n
@@ -69,7 +70,7 @@ def _if_suspects_are_broken(interval: Interval, shared: SharedShards) -> None:
     """Of workers that differ only from each other, those on either side may be the broken ones."""
     for side in -1, 1:
         if count(suspects := (shared.suspects.side == side) & ~shared.cut_runners):
-            shift, is_emptied = shared.without(suspects[shared.shared.runner])
+            shift, is_emptied = shared.without(shared.ran_by(suspects))
             is_out = np.where(shared.is_shared, is_emptied, suspects[shared.owner])
             interval.consider_rollouts("workers_counted", shift, interval.fit.kept * ~is_out)
 
@@ -79,7 +80,7 @@ def _if_far_rollouts_lie(interval: Interval, shared: SharedShards) -> None:
 
     A heavy tail has no gap: more of it lies from L / 4 to L than beyond L.
     """
-    size = np.abs(shared.shared.score) * ~shared.cut_runners[shared.shared.runner]
+    size = np.abs(shared.shared.score) * ~shared.ran_by(shared.cut_runners)
     if len(ascending := ordered(size[size > 0])) * MAX_FAR_SHARE < WITNESSES:
         return
     levels = ascending[::-1][: int(MAX_FAR_SHARE * len(ascending))]

@@ -1,15 +1,20 @@
 """The single rollouts that reports list: who ran each one, and its score in one metric."""
 
 from functools import cached_property
+from typing import Any
+from weakref import proxy
 
 import numpy as np
 
 from clippool.model.provenance import source_key
 from clippool.pooling.draws import Draws, values_of
-from clippool.pooling.passes import Keys
+from clippool.pooling.passes import Keys, max_by, picked, sum_by
 from clippool.pooling.provenances import NOBODY
-from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, Reports, Workers, most
+from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, Reports, Workers, count, most
 from clippool.pooling.survey import largest, ordered
+from clippool.pooling.within_tasks import Crews, Shared
+
+Places = Ints | slice  # a slice takes all, with no copy
 
 HEADROOM = 2.0  # with no range, single scores are believed up to this times as far out as three reports show
 
@@ -30,16 +35,19 @@ class Runners:
         self.count, self.is_named = len(self.keys), self.keys != 0
         self.of_worker = number[: len(workers.keys)]  # for each of the job's `Workers`
         self.of_report = self.of_worker[workers.of_report]
+        self.known_slots: list[Slots] = []
         self._of_name = np.full(len(given.keys) + 1, NOBODY)
         self._of_name[self._others] = number[len(workers.keys) :]
 
     @cached_property
     def of_slot(self) -> Ints:
         draws = self._draws
-        found: Ints = self.of_report.repeat(draws.slots)
-        others = self._of_name.take(values_of(draws.given.ran_by, self.is_shared))
-        at = slice(None) if len(others) == len(found) else self.is_shared.repeat(draws.slots)
-        found[at] = np.where(others == NOBODY, found[at], others)
+        found: Ints = self._of_name.take(values_of(draws.given.ran_by, self.is_shared))
+        if len(found) < len(draws.slot_report):
+            others, found = found, np.full(len(draws.slot_report), NOBODY)
+            found[self.is_shared.repeat(draws.slots)] = others
+        at = (found == NOBODY).nonzero()[0]
+        found[at] = self.of_report.take(draws.slot_report.take(at))
         return found
 
     @cached_property
@@ -76,6 +84,38 @@ def _keys_of(names: frozenset[str]) -> Keys:
     return np.fromiter(map(source_key, names), np.uint64, len(names))
 
 
+def places_of(chosen: Mask) -> Places:
+    return slice(None) if count(chosen) == len(chosen) else chosen.nonzero()[0]
+
+
+class Slots:
+    """The slots that have a score for some metrics, with all that does not depend on those scores."""
+
+    def __init__(self, draws: Draws, runners: Runners, reports: Reports, has_score: Mask) -> None:
+        self._draws, self._runners, self.has_score = draws, proxy(runners), has_score  # which holds it
+        self.groups, self.report_of = reports.groups, draws.slot_report  # of every slot, or -1
+        if not isinstance(reports.rows, slice):  # it lacks some of the job's reports, or has another order
+            place = np.full(len(draws.slots), -1)
+            place[reports.rows] = np.arange(reports.count)
+            self.report_of = place.repeat(draws.slots)
+        self.scored = places_of(has_score)
+        self.report = self.report_of[self.scored]
+        self.sizes = sum_by(self.report, None, reports.count)
+        self.kept: dict[object, Any] = {}  # what later steps have found of them
+
+    @cached_property
+    def shared(self) -> Places:
+        """Those in shared shards."""
+        if count(is_shared := self._runners.is_shared) == len(is_shared):
+            return self.scored
+        return places_of(self.has_score & is_shared.repeat(self._draws.slots))
+
+    @cached_property
+    def crews(self) -> Crews:
+        columns = self.report_of, self._runners.of_slot, self._draws.slot_seconds
+        return Crews(*(own[self.shared] for own in columns))
+
+
 class Rollouts:
     """The rollouts that have a listed score for one metric. Reports are numbered as in its `Reports`."""
 
@@ -86,15 +126,11 @@ class Rollouts:
 
     def sum(self, report: Ints, values: Floats) -> Floats:
         """The sum of the values in each report."""
-        return np.bincount(report, values, self.reports.count)
+        return sum_by(report, values, self.reports.count)
 
     def report_of(self, slot: Ints) -> Ints:
         """Each slot's report, or -1 if that has no score for the metric."""
-        if isinstance(self.reports.rows, slice):  # it has the job's every report, in order
-            return self.draws.slot_report[slot]
-        place = np.full(len(self.draws.slots), -1)
-        place[self.reports.rows] = np.arange(self.reports.count)
-        return place[self.draws.slot_report[slot]]
+        return self.slots.report_of[slot]
 
     @cached_property
     def by_slot(self) -> tuple[Floats, Mask]:
@@ -103,17 +139,29 @@ class Rollouts:
         return self.draws.slot_scores(self._metric, x, n, self.reports.value_range)
 
     @cached_property
-    def scored(self) -> tuple[Ints, Ints, Floats]:
+    def slots(self) -> Slots:
+        has_score, known = self.by_slot[1], self.runners.known_slots
+        for own in known:
+            if own.groups is self.reports.groups and np.array_equal(own.has_score, has_score):
+                return own
+        known.append(Slots(self.draws, self.runners, self.reports, has_score))
+        return known[-1]
+
+    @cached_property
+    def shared(self) -> Shared:
+        return Shared(self.slots.crews, self.by_slot[0][self.slots.shared])
+
+    @cached_property
+    def scored(self) -> tuple[Places, Ints, Floats]:
         """Each slot that has a score, its report, and the score less that report's mean."""
-        report = self.report_of(slot := self.by_slot[1].nonzero()[0])
-        return slot, report, self.by_slot[0][slot] - self.reports.x[report]
+        slot, report = self.slots.scored, self.slots.report
+        return slot, report, self.by_slot[0][slot] - picked(self.reports.x, report)
 
     @cached_property
     def farthest(self) -> Floats:
         """How far each report's farthest score lies from its mean."""
-        farthest, (_, report, residual) = np.zeros(self.reports.count), self.scored
-        np.maximum.at(farthest, report, np.abs(residual))
-        return farthest
+        _, report, residual = self.scored
+        return max_by(report, np.abs(residual), self.reports.count, 0.0)
 
     def believed(self, side: int) -> float:
         """How far from its report's mean a single score is believed, where no range says."""

@@ -17,6 +17,7 @@ import numpy as np
 
 from clippool.model.censoring import MIN_AGE_S
 from clippool.pooling.correction import Correction, Sensitivity, largest_value
+from clippool.pooling.passes import max_by, parts_of, picked, sum_by
 from clippool.pooling.provenances import NOBODY
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollouts import Rollouts
@@ -34,15 +35,6 @@ MIXED = 0.75  # of the rollouts
 SHIFTED_DEVIATIONS = 3.5
 
 
-def shared_of(rollouts: Rollouts) -> tuple[Floats, Shared]:
-    """The slots of one metric's scores in shared shards, and those rollouts."""
-    (slot, report, _), runners = rollouts.scored, rollouts.runners
-    slot, report = (own[runners.is_shared[rollouts.reports.rows][report]] for own in (slot, report))
-    return slot, Shared(
-        report, runners.of_slot[slot], rollouts.by_slot[0][slot], rollouts.draws.slot_seconds[slot]
-    )
-
-
 def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
     """The test within tasks on these of a metric's rollouts."""
     reports, groups, runners = rollouts.reports, rollouts.reports.groups, rollouts.runners
@@ -53,7 +45,7 @@ def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
     whole = reports.n * ~runners.is_shared[reports.rows]
     across = across_job(
         np.append(owner, shared.runner),
-        np.append(reports.x - mean, shared.score - mean[shared.report]),
+        np.append(reports.x - mean, shared.score - picked(mean, shared.report)),
         np.append(whole, np.ones(len(shared.runner))),
         runners.count,
     )
@@ -72,7 +64,7 @@ def _own_losses(rollouts: Rollouts) -> Floats | None:
     if not count(may_thin) or count(may_thin & (lost_by == NOBODY)):
         return None
     lost = np.bincount(runners.of_lost[may_thin] + 1, minlength=runners.count + 1)[1:]
-    ran = np.bincount(shared_of(rollouts)[1].runner, minlength=runners.count)
+    ran = sum_by(rollouts.shared.runner, None, runners.count)
     return lost / np.maximum(lost + ran, 1)
 
 
@@ -112,12 +104,13 @@ def _past_the_farthest(rollouts: Rollouts, test: WithinTasks, side: Floats) -> M
 
 def _guilty(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
     """The suspects that differ from unsuspected workers too: in their shards, or else across the job."""
-    (report, runner, score, _), reports, groups = test.shared, rollouts.reports, rollouts.reports.groups
+    report, runner, score = test.shared.report, test.shared.runner, test.shared.score
+    reports, groups = rollouts.reports, rollouts.reports.groups
     effect, information = test.against_the_rest(side)
     in_all, variance = test.of_runner(test.information) + TINY, test.of_runner(test.variances) + TINY
     is_confirmed = side * effect * np.sqrt(information * in_all / variance) > CONFIRMED
 
-    is_clear = (rollouts.sum(report, side[runner] != 0) == 0) & (
+    is_clear = (rollouts.sum(report, picked(side != 0, runner)) == 0) & (
         side[rollouts.runners.of_report[reports.rows]] == 0
     )
     clear = groups.sum(1.0 * is_clear)
@@ -126,7 +119,7 @@ def _guilty(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
         groups.each(groups.sum(reports.x * is_clear) / (clear + TINY)),
         reports.x,
     )
-    apart, ran = (np.bincount(runner, own, len(side)) for own in (score - usual[report], None))
+    apart, ran = (sum_by(runner, own, len(side)) for own in (score - picked(usual, report), None))
     is_apart = (side * test.gaps > 0) & (side * apart > OWN_SHARE * side * test.gaps * ran)
     found: Mask = is_confirmed | (
         is_apart & (information < SOME_INFORMATION * in_all) & (count(is_clear) >= WITNESSES)
@@ -136,9 +129,9 @@ def _guilty(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
 
 def excused(rollouts: Rollouts, shared: Shared, survey: Survey) -> Mask:
     """The `Workers` whose reports lie off the median mostly because of other workers' rollouts."""
-    reports, (report, runner, score, _) = rollouts.reports, shared
-    is_other = runner != rollouts.runners.of_report[reports.rows][report]
-    by_others = rollouts.sum(report, (score - survey.centre) * is_other) / reports.n
+    reports, report = rollouts.reports, shared.report
+    is_other = shared.runner != rollouts.runners.of_report[reports.rows].take(report)
+    by_others = rollouts.sum(report, (shared.score - survey.centre) * is_other) / reports.n
     found: Mask = reports.worker_sum((2 * by_others - survey.offset) * np.sign(survey.offset)) > 0
     lean = reports.worker_sum(survey.offset)
     found |= (2 * reports.worker_sum(by_others) - lean) * np.sign(lean) > 0
@@ -157,16 +150,18 @@ class SharedShards:
         trusts: Sequence[Floats],
     ) -> None:
         self.rollouts, self.suspects, self._test, runners = rollouts, suspects, test, rollouts.runners
-        self._slot, self.shared = shared_of(rollouts)
-        self.owner = runners.of_report[rollouts.reports.rows]
-        self.is_shared = rollouts.sum(self.shared.report, None) > 0
+        self._slot, self.shared = rollouts.slots.shared, rollouts.shared
+        self.owner, self._ran = (
+            runners.of_report[rollouts.reports.rows],
+            rollouts.sum(self.shared.report, None),
+        )
+        self.is_shared = self._ran > 0
         # Weights by precision are those of whole reports, so a worker is then only a doubt.
         self._reports = count(self.is_shared) * (survey.settings.weighting != "precision")
-        keys, self._sizes = np.unique(
-            self.shared.report * runners.count + self.shared.runner, return_counts=True
-        )
-        self._parts = report, runner = np.divmod(keys, runners.count)
-        helped = np.bincount(runner[runner != self.owner[report]], minlength=runners.count)
+        _, report, runner, sizes = self.shared.crews.parts
+        own = (runner == self.owner.take(report)).nonzero()[0]  # the parts that reports' own workers ran
+        self._by_others = len(self.shared.report) - int(sizes[own].sum())
+        helped = sum_by(runner, None, runners.count) - sum_by(runner[own], None, runners.count)
         spare = MAX_HELPED * np.bincount(self.owner, minlength=runners.count) - helped
 
         def are_cut(trust: Floats, slack: int) -> Mask:
@@ -178,13 +173,13 @@ class SharedShards:
         self.cut_runners = (suspects.is_convicted | are_cut(trusts[0], 0)) & (self._reports >= WITNESSES)
         self._unsure = suspects.may_be_convicted | are_cut(trusts[1], MAX_HELPED + 1)
         self._touchable = are_cut(trusts[2], MAX_HELPED + 1) & ~self._unsure
-        self._is_cut = self.cut_runners[self.shared.runner]
-        self.shift, left = self._mean_of(~self._is_cut)
+        self._is_cut = self.ran_by(self.cut_runners)
+        self.shift, left = self._mean_without(self._is_cut)
         self.is_thinned = self.is_shared & (left > 0) & (left < rollouts.reports.n)
         # Others may have run all of a sound worker's shard. If they are all cut, it is emptied, and dropped.
         # But a report that is timed whole stays for the age of its lost draw, and is censored there.
         draws, rows = rollouts.draws, rollouts.reports.rows
-        is_handed_over = self.is_shared & (rollouts.sum(report, runner == self.owner[report]) == 0)
+        is_handed_over = self.is_shared & (rollouts.sum(report[own], None) == 0)
         self.may_be_censored = is_handed_over & (draws.is_timed_whole & draws.was_cut_short)[rows]
         self._may_be_emptied = is_handed_over & ~self.may_be_censored
         self.is_censored = self.may_be_censored & (left == 0)
@@ -194,8 +189,12 @@ class SharedShards:
     @property
     def owners_share(self) -> float:
         """Of the rollouts, those that were run by the workers that their reports are charged to."""
-        return 1 - count(self.shared.runner != self.owner[self.shared.report]) / total(
-            self.rollouts.reports.n
+        return 1 - self._by_others / total(self.rollouts.reports.n)
+
+    def ran_by(self, runners: Mask) -> Mask:
+        """Which of the shared rollouts these workers ran."""
+        return (
+            picked(runners, self.shared.runner) if count(runners) else np.zeros(len(self.shared.runner), bool)
         )
 
     @property
@@ -207,7 +206,8 @@ class SharedShards:
     def is_cut(self) -> Mask:
         """Which of the job's slots are left out."""
         found = np.zeros(len(self.rollouts.by_slot[0]), bool)
-        found[self._slot] = self._is_cut & self.is_thinned[self.shared.report]
+        if count(self.is_thinned):
+            found[self._slot] = self._is_cut & picked(self.is_thinned, self.shared.report)
         return found
 
     @cached_property
@@ -218,43 +218,51 @@ class SharedShards:
         many of them do as the convicted workers' lengths show them to have lost.
         """
         rollouts, lost = self.rollouts, self.rollouts.draws.in_slots
-        is_first = ~np.isin(self._slot, lost.owner)
+        is_first = ~rollouts.draws.is_redrawn[self._slot]
         kept = rollouts.sum(self.shared.report, is_first & ~self._is_cut)
         report, runner = rollouts.report_of(lost.owner), rollouts.runners.of_lost
         by_owner = (self.cut_runners[self.owner] & (kept == 0))[report]
         is_shared = np.append(self.is_shared, False)[report]
         found: Mask = np.where(runner < 0, by_owner, self.cut_runners[runner]) & is_shared
-        firsts = self.shared.only(is_first & ~np.isnan(self.shared.seconds))
+        if not count(runner < 0):
+            return found
+        firsts = self.shared.only(is_first & ~np.isnan(self.shared.crews.seconds))
         is_broken = (self.cut_runners & self.suspects.is_convicted)[firsts.runner]
         is_aged = is_shared & lost.is_cut_short & (lost.age_s > MIN_AGE_S)
         is_aged &= np.isin(np.arange(len(report)), np.unique(lost.owner, return_index=True)[1])
         if count(is_broken) and len(at := (is_aged & (runner < 0) & ~found).nonzero()[0]):
-            theirs = lost_by_broken(firsts.seconds, firsts.score, is_broken, lost.age_s[is_aged])
+            theirs = lost_by_broken(firsts.crews.seconds, firsts.score, is_broken, lost.age_s[is_aged])
             if (more := theirs - count(found & is_aged)) > theirs / 2:
                 at = at[lost.age_s[at].argsort(kind="stable")]
                 is_taken = np.diff(np.floor(np.arange(len(at) + 1) * more / len(at) + 0.5)) > 0
                 found[at[is_taken]] = True
         return found
 
-    def _mean_of(self, among: Mask) -> tuple[Floats, Floats]:
-        """Each report's mean of these rollouts less its own mean, and how many they are."""
-        report, by_report, reports = self.shared.report[among], self.rollouts.sum, self.rollouts.reports
-        left = by_report(report, None)
-        shift = by_report(report, self.shared.score[among] - reports.x[report]) / np.maximum(left, 1)
+    def _mean_without(self, is_out: Mask) -> tuple[Floats, Floats]:
+        """Each report's mean of the other rollouts less its own mean, and how many they are."""
+        report, by_report, reports = self.shared.report, self.rollouts.sum, self.rollouts.reports
+        if not count(is_out):
+            return np.zeros(reports.count), self._ran
+        left = self._ran - by_report(report.compress(is_out), None)
+        shift = by_report(report, (self.shared.score - picked(reports.x, report)) * ~is_out) / np.maximum(
+            left, 1
+        )
         return shift * (left < reports.n), left
 
     def without(self, chosen: Mask) -> tuple[Floats, Mask]:
         """What leaving these rollouts out too would add to each report's score, and which would keep none."""
-        shift, left = self._mean_of(~(self._is_cut | chosen))
+        shift, left = self._mean_without(self._is_cut | chosen)
         return (shift - self.shift) * (left > 0), self.is_shared & (left == 0)
 
     def errors(self, claimed: Floats) -> Floats:
         """The standard error of each report's mean: as `claimed`, or that of the rollouts that it keeps."""
         if not count(self.is_thinned):
             return claimed
-        report, _, score, _ = self.shared.only(~self._is_cut)
-        left, mean = self.rollouts.sum(report, None), self.rollouts.reports.x + self.shift
-        squares = self.rollouts.sum(report, np.square(score - mean[report]))
+        report, mean = self.shared.report, self.rollouts.reports.x + self.shift
+        left = self._ran - self.rollouts.sum(report.compress(self._is_cut), None)
+        squares = self.rollouts.sum(
+            report, np.square(self.shared.score - picked(mean, report)) * ~self._is_cut
+        )
         usual = total(squares) / max(total(np.maximum(left - 1, 0)), 1)
         variance = np.where(left > 1, squares / np.maximum(left * (left - 1), 1), usual)
         return np.where(self.is_thinned, np.sqrt(variance), claimed)
@@ -263,7 +271,7 @@ class SharedShards:
         """The bias that a tenth of the workers would cause, if the unsuspected differ by more than chance."""
         if not (test := self._test):
             return 0.0
-        if count(is_out := self._is_cut | (self.suspects.side[self.shared.runner] != 0)):
+        if count(is_out := self.ran_by(self.cut_runners | (self.suspects.side != 0))):
             test = rank_test(self.rollouts, self.shared.only(~is_out))
         if not count(test.variances):
             return 0.0
@@ -285,14 +293,12 @@ class SharedShards:
         shift, farthest = np.clip(self.shift, -limit, limit), self.rollouts.farthest
         span = np.minimum(2 * farthest, ends[1] - ends[0] if (ends := reports.value_range) else np.inf)
         # Leaving out m more of the r rollouts that remain moves their mean by at most m / r of their span.
-        (report, _), unsure = self._parts, self._count(self._unsure)
+        (report, runner, sizes), unsure = self._touchable_parts, self._unsure_rollouts
         moved = np.minimum(span * unsure / reports.n, 2 * widest)
         moved += np.maximum(np.minimum(np.abs(self.shift), widest) - least, 0.0)
-        touched = np.minimum(
-            span[report] * self._sizes / np.maximum(reports.n - unsure, 1)[report], 2 * widest
-        )
+        touched = np.minimum(span[report] * sizes / np.maximum(reports.n - unsure, 1)[report], 2 * widest)
         at_most = np.abs(shift) + moved + span * (self.most_cut - unsure) / np.maximum(reports.n - unsure, 1)
-        of_values = groups.sum(weights * moved) + self._worst_two(*self._parts, touched * weights[report])
+        of_values = groups.sum(weights * moved) + self._worst_two(report, runner, touched * weights[report])
         return Correction(
             groups.sum(weights * shift) / (groups.sum(weights) + TINY),
             shift,
@@ -306,15 +312,28 @@ class SharedShards:
             return ends[1] - ends[0]
         return min(self.rollouts.believed(side), largest_value(judge, side))
 
-    def _count(self, runners: Mask) -> Floats:
-        return self.rollouts.sum(self._parts[0], self._sizes * runners[self._parts[1]])
+    def _parts_of(self, runners: Mask) -> tuple[Ints, Ints, Ints]:
+        """The report, the worker and the size of each of these workers' parts."""
+        _, report, runner, sizes = self.shared.crews.parts
+        at = picked(runners, runner).nonzero()[0] if count(runners) else runner[:0]
+        return report[at], runner[at], sizes[at]
+
+    @cached_property
+    def _touchable_parts(self) -> tuple[Ints, Ints, Ints]:
+        return self._parts_of(self._touchable)
+
+    @cached_property
+    def _unsure_rollouts(self) -> Floats:
+        """By report."""
+        report, _, sizes = self._parts_of(self._unsure)
+        return self.rollouts.sum(report, 1.0 * sizes)
 
     @cached_property
     def most_cut(self) -> Floats:
         """How many of each report's rollouts a neighbour can leave out."""
-        largest = np.zeros(self.rollouts.reports.count)
-        np.maximum.at(largest, self._parts[0], 1.0 * self._sizes * self._touchable[self._parts[1]])
-        return self._count(self._unsure) + np.minimum(2 * largest, self._count(self._touchable))
+        report, _, sizes = self._touchable_parts
+        largest = max_by(report, 1.0 * sizes, self.rollouts.reports.count, 0.0)
+        return self._unsure_rollouts + np.minimum(2 * largest, self.rollouts.sum(report, 1.0 * sizes))
 
     @property
     def may_be_emptied(self) -> Mask:
@@ -326,16 +345,17 @@ class SharedShards:
         """By group: the most that the reports cost in all, whose cut rollouts differ on one neighbour."""
         rollouts, runners = self.rollouts, self.rollouts.runners
         hit, loser = rollouts.report_of(rollouts.draws.in_slots.owner), runners.of_lost
-        losers = (hit * runners.count + np.where(loser < 0, self.owner[hit], loser))[hit >= 0]
-        keys = np.union1d(self._parts[0] * runners.count + self._parts[1], losers)
-        report, runner = np.divmod(keys, runners.count)
-        is_unsure = rollouts.sum(report, self._unsure[runner]) > 0
+        hit, loser = hit[hit >= 0], loser[hit >= 0]
+        loser = np.where(is_unnamed := loser < 0, self.owner[hit], loser)
+        is_unsure = self._unsure_rollouts > 0
+        is_unsure[hit[self._unsure[loser]]] = True
         if count(self.suspects.may_be_convicted):  # any lost draw that names no worker may be taken for its
-            is_unsure[hit[(hit >= 0) & (loser < 0)]] = True
+            is_unsure[hit[is_unnamed]] = True
+        (report, runner, _), at = self._touchable_parts, self._touchable[loser].nonzero()[0]
+        _, report, runner, _ = parts_of(np.append(report, hit[at]), np.append(runner, loser[at]))
         return rollouts.reports.groups.sum(cost * is_unsure) + self._worst_two(report, runner, cost[report])
 
     def _worst_two(self, report: Ints, runner: Ints, by_part: Floats) -> Floats:
-        """By group: the most that the parts of the changed report's old and new workers can cost."""
-        by_part = by_part * self._touchable[runner]
-        in_groups = self.rollouts.reports.groups.sum(self.rollouts.sum(report, by_part))
+        """By group: the most that the changed report's old and new workers cost, of these parts."""
+        in_groups = self.rollouts.reports.groups.sum(1.0 * self.rollouts.sum(report, by_part))
         return np.minimum(in_groups, 2 * most(np.bincount(runner, by_part, 1)))

@@ -9,20 +9,23 @@ death cuts a draw short as preemption does, since the draw need not have caused 
   worker's death, the first two rules still give the estimate its value.
 """
 
+from collections.abc import Callable
 from copy import copy
 from functools import cached_property
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import numpy as np
 
 from clippool.model.censoring import MIN_AGE_S
 from clippool.pooling.correction import Unknown
-from clippool.pooling.kaplan_meier import length_keys
+from clippool.pooling.kaplan_meier import lasts, length_keys
+from clippool.pooling.passes import order_within, picked
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count
-from clippool.pooling.rollouts import Rollouts
+from clippool.pooling.rollouts import Rollouts, places_of
 
 WHOLE, BY_ROLLOUT = KINDS = 0, 1  # how a report is timed
 Spares = Literal["", "failed", "doubted"]
+T = TypeVar("T")
 
 
 class Timed(NamedTuple):
@@ -39,11 +42,12 @@ class Timed(NamedTuple):
     passes_on: Mask  # it is censored or has failed, and no stand-in ran as long
 
     def only(self, chosen: Mask | Ints) -> "Timed":
-        return Timed._make(column[chosen] for column in self)
+        at: Any = chosen.nonzero()[0] if chosen.dtype == bool else chosen
+        return Timed._make(picked(column, at) for column in self)
 
     def in_order(self) -> "Timed":
         """The censored come first, so that a rollout of the same length ran at least as long."""
-        return self.only((length_keys(self.report, self.seconds) + ~self.passes_on).argsort(kind="stable"))
+        return self.only(order_within(self.report, length_keys(0, self.seconds) + ~self.passes_on))
 
 
 class StandIns:
@@ -51,7 +55,7 @@ class StandIns:
 
     def __init__(self, rollouts: Rollouts, spares: Spares = "") -> None:
         """The rollouts that it `spares` keep their stand-ins: those that have failed, or all `in_doubt`."""
-        self._spares = spares
+        self.spares = spares
         self.rollouts, draws, rows = rollouts, rollouts.draws, rollouts.reports.rows
         self._lost = draws.lost
         self.is_redrawn = draws.stand_ins[rows] > 0
@@ -60,54 +64,79 @@ class StandIns:
             count(self.is_redrawn) and (count(draws.was_cut_short) or count(draws.lost.was_cut_short))
         )
 
+    def once(self, step: str, find: Callable[[], T]) -> T:
+        """What a step finds with no regard to the scores, and so for all metrics that have the same slots."""
+        kept, key = self.rollouts.slots.kept, (step, self.spares)
+        if key not in kept:
+            kept[key] = find()
+        found: T = kept[key]
+        return found
+
     @cached_property
     def _is_timed(self) -> Mask:
         """Which reports have several scores and a length for each. One more False is for the report -1."""
-        rollouts, (slot, report, _) = self.rollouts, self.rollouts.scored
-        timed = rollouts.sum(report, ~np.isnan(rollouts.draws.slot_seconds[slot]))
+        rollouts, slots = self.rollouts, self.rollouts.slots
+        untimed = slots.report.compress(np.isnan(rollouts.draws.slot_seconds[slots.scored]))
+        timed = slots.sizes - rollouts.sum(untimed, None)
         return np.append((timed == rollouts.reports.n) & (timed > 1), False)
 
     @cached_property
     def timed(self) -> Timed:
-        return self._read_timed()
+        return self._with_residuals(self.once("timed", lambda: self._read_timed().in_order()))
+
+    def _with_residuals(self, timed: Timed) -> Timed:
+        if not len(scores := self.rollouts.by_slot[0]):
+            return timed
+        residual = scores.take(timed.slot) - picked(self.rollouts.reports.x, timed.report)
+        if count(timed.has_score) < len(residual):
+            residual *= timed.has_score
+        if count(self.is_kind[WHOLE]):
+            residual[timed.slot < 0] = 0.0
+        return timed._replace(residual=residual)
 
     def _read_timed(self) -> Timed:
+        """In no order, and with residuals of 0."""
         rollouts, draws, rows = self.rollouts, self.rollouts.draws, self.rollouts.reports.rows
-        (scores, has_score), lost = rollouts.by_slot, self._lost
-        age = np.full(len(scores), np.nan, np.float32)
-        was_preempted, was_cut_short, in_doubt = np.zeros((3, len(scores)), bool)
-        age[lost.slot], was_preempted[lost.slot] = lost.age_s, lost.was_preempted
-        was_cut_short[lost.slot] = lost.was_cut_short & has_score[lost.slot]
-        in_doubt[lost.slot] = lost.in_doubt
-        report = rollouts.report_of(slot := (has_score | ~(np.isnan(age) | was_preempted)).nonzero()[0])
-        slot, report = (own[self._is_timed[report]] for own in (slot, report))
-        whole = (~np.isnan(draws.whole_seconds[rows])).nonzero()[0]
+        has_score, lost, report = rollouts.slots.has_score, self._lost, rollouts.slots.report_of
+        is_read = has_score.copy()
+        is_read[lost.slot[~lost.was_preempted]] = True
+        if count(self._is_timed) < len(draws.slots):
+            is_read &= self._is_timed.take(report)
+        whole, slot = (~np.isnan(draws.whole_seconds[rows])).nonzero()[0], places_of(is_read)
+        seconds = np.append(draws.whole_seconds[rows][whole], draws.slot_seconds[slot])
+        found = Timed(
+            np.append(whole, report[slot]),
+            np.append(np.full(len(whole), -1), np.arange(len(report))[slot]),
+            seconds,
+            np.zeros(len(seconds)),
+            np.append(np.ones(len(whole), bool), has_score[slot]),
+            *np.zeros((4, len(seconds)), bool),
+        )
+
+        # The rest is only of the whole reports, and of the slots that lost a draw.
+        hit = is_read.take(lost.slot).nonzero()[0]
+        places = lost.slot[hit] if isinstance(slot, slice) else slot.searchsorted(lost.slot[hit])
+        at = np.append(np.arange(len(whole)), len(whole) + places)
 
         def joined(of_reports: Floats, of_slots: Floats) -> Floats:
-            return np.concatenate([of_reports[rows][whole], of_slots[slot]])
+            return np.concatenate([of_reports[rows][whole], of_slots[hit]])
 
-        age = joined(draws.lost_at_s.astype(np.float32), age)
-        seconds = joined(draws.whole_seconds, draws.slot_seconds)
-        was_preempted = joined(draws.was_preempted, was_preempted)
-        in_doubt = joined(draws.in_doubt, in_doubt) & (self._spares == "doubted")
-        was_cut_short = joined(draws.was_cut_short, was_cut_short) & ~in_doubt
-        was_cut_short &= was_preempted | (self._spares != "failed")
+        age, seconds = joined(draws.lost_at_s, lost.age_s).astype(np.float32), seconds[at]
+        was_preempted = joined(draws.was_preempted, lost.was_preempted)
+        in_doubt = joined(draws.in_doubt, lost.in_doubt) & (self.spares == "doubted")
+        was_cut_short = joined(draws.was_cut_short, lost.was_cut_short & has_score[lost.slot]) & ~in_doubt
+        was_cut_short &= was_preempted | (self.spares != "failed")
         # The least age says nothing, even of draws that are briefer still.
         is_ageless = was_preempted & (in_doubt | (age <= np.float32(MIN_AGE_S)))
         age = np.where(is_ageless, np.nan, age)
         was_cut_short &= ~is_ageless
-        found = Timed(
-            np.append(whole, report),
-            np.append(np.full(len(whole), -1), slot),
-            np.fmax(seconds, age),
-            np.append(np.zeros(len(whole)), (scores[slot] - rollouts.reports.x[report]) * has_score[slot]),
-            np.append(np.ones(len(whole), bool), has_score[slot]),
-            was_cut_short,
+        found.seconds[at], found.was_cut_short[at] = np.fmax(seconds, age), was_cut_short
+        found.is_censored[at], found.passes_on[at] = (
             was_cut_short & (age > seconds),
-            ~(np.isnan(age) | was_preempted),
             age > np.fmax(seconds, 0),
         )
-        return found.in_order()
+        found.has_failed[at] = ~(np.isnan(age) | was_preempted)
+        return found
 
     def after_cut(self, is_cut: Mask, loses_age: Mask, shift: Floats, is_all_cut: Mask) -> "StandIns":
         """These without the slots that are cut, which moves each report's mean by its `shift`.
@@ -119,19 +148,20 @@ class StandIns:
         found, draws = copy(self), self.rollouts.draws.in_slots
         age_s = np.where(loses_age, np.minimum(draws.age_s, MIN_AGE_S * draws.is_censored), draws.age_s)
         found._lost = draws._replace(age_s=age_s, is_cut_short=draws.is_cut_short & (age_s > 0)).summed()
-        timed = found._read_timed()
-        age, is_out = found.lost_at_s(timed.slot)[1], np.append(is_cut, False)[timed.slot]
-        stays = is_out & ~timed.has_failed & (age > np.float32(MIN_AGE_S))
-        is_whole = is_all_cut[timed.report] & timed.was_cut_short
-        age = np.where(is_whole, self.rollouts.draws.lost_at_s[self.rollouts.reports.rows][timed.report], age)
-        age, stays = age.astype(np.float32), stays | is_whole
-        timed = timed._replace(
-            seconds=np.where(stays, age, timed.seconds),
-            residual=np.where(stays, shift[timed.report], timed.residual),
-            is_censored=timed.is_censored | stays,
-            passes_on=timed.passes_on | stays,
+        timed = self._with_residuals(found._read_timed().in_order())
+        is_out, is_whole = np.append(is_cut, False)[timed.slot], picked(is_all_cut, timed.report)
+        at = (is_out | is_whole).nonzero()[0]
+        age, is_whole = found.lost_at_s(timed.slot[at])[1], is_whole[at] & timed.was_cut_short[at]
+        stays = is_out[at] & ~timed.has_failed[at] & (age > np.float32(MIN_AGE_S)) | is_whole
+        age = np.where(
+            is_whole, self.rollouts.draws.lost_at_s[self.rollouts.reports.rows][timed.report[at]], age
         )
-        found.timed = timed.only(stays | ~is_out).in_order()
+        at = at[stays]
+        timed.seconds[at], timed.residual[at] = age[stays], shift[timed.report[at]]
+        timed.is_censored[at] = timed.passes_on[at] = True
+        is_out[at] = False
+        order = order_within(timed.report, length_keys(0, timed.seconds) + ~timed.passes_on)
+        found.timed = timed.only(order.compress(~picked(is_out, order)))
         return found
 
     def lost_at_s(self, slot: Ints) -> Floats:
@@ -143,7 +173,8 @@ class StandIns:
 
     def without_last(self, timed: Timed) -> Timed:
         """Censors each rollout that was cut short as its task's only survivor, whatever its stand-in did."""
-        at = (timed.was_cut_short & (np.diff(timed.report, append=-1) != 0)).nonzero()[0]
+        at = lasts(timed.report)
+        at = at[timed.was_cut_short[at]]
         first, oldest = self.lost_at_s(timed.slot[at])
         alone_from = timed.seconds[at - 1] * ((timed.report[at - 1] == timed.report[at]) & (at > 0))
         age = np.where(first > alone_from, first, oldest)
@@ -168,7 +199,9 @@ class StandIns:
         listed, assumed = (
             rollouts.sum(report[is_open], own) / reports.n for own in (None, scores[slot[is_open]])
         )
-        unlisted = np.where(draws.sum(is_scored) > 0, draws.unlisted, draws.stand_ins)[reports.rows]
+        unlisted = np.where(
+            rollouts.slots.sizes > 0, draws.unlisted[reports.rows], draws.stand_ins[reports.rows]
+        )
         stays = ~(draws.was_preempted & ~np.isnan(draws.whole_seconds) & is_shown[WHOLE])[reports.rows]
         unlisted = np.minimum(unlisted / reports.n, 1.0)
         is_all = unlisted == 1

@@ -9,9 +9,9 @@ import math
 
 import numpy as np
 
+from clippool.pooling.passes import ranks
 from clippool.pooling.reports import TINY, Floats, Mask, count, total
 from clippool.pooling.survey import fade
-from clippool.pooling.within_tasks import ranks
 
 LEAST_EARLY = 10  # ends, of the broken workers and of the others
 ALIKE_ERRORS, UNLIKE_ERRORS = 3.0, 4.0  # of those ends' lengths at most, and of their scores at least

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.kaplan_meier import length_keys
+from clippool.pooling.passes import parts_of, picked, ranks, sum_by
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, total
 
 LOG_ODDS = 5.5  # against any suspect in an honest job, which then happens about once in 1,000
@@ -29,16 +29,61 @@ FEW_ROLLOUTS = 5  # a shard's split into runs does not show in so few
 TREND_SLACK = 1.5  # since scores follow lengths in no straight line
 
 
-class Shared(NamedTuple):
-    """The scored rollouts of shared shards."""
+class Parts(NamedTuple):
+    """A *part* is one worker's rollouts in one shard. They go by report, and then by worker."""
 
+    of_rollout: Ints
     report: Ints
     runner: Ints
+    size: Ints
+
+
+class Crews:
+    """Who ran the scored rollouts of shared shards, and for how long. Metrics with the same ones share it."""
+
+    def __init__(self, report: Ints, runner: Ints, seconds: Floats) -> None:
+        self.report, self.runner, self.seconds = report, runner, seconds  # NaN where it is not known
+
+    @cached_property
+    def parts(self) -> Parts:
+        return Parts._make(parts_of(self.report, self.runner))
+
+    @cached_property
+    def sizes(self) -> Ints:
+        """By report, up to the last that is here."""
+        return sum_by(self.report, None, int(self.parts.report[-1]) + 1 if len(self.report) else 0)
+
+    @cached_property
+    def length_ranks(self) -> tuple[Floats, Mask] | None:
+        """Each rollout's, or 0, and which are timed. None unless most are."""
+        seconds = self.seconds.astype(float)
+        if 2 * (timed := count(is_timed := seconds == seconds)) <= len(seconds):
+            return None
+        if timed == len(seconds):
+            return ranks(self.report, seconds), is_timed
+        length = np.zeros(len(seconds))
+        length[is_timed] = ranks(self.report[is_timed], seconds[is_timed])
+        return length, is_timed
+
+
+class Shared(NamedTuple):
+    """Those rollouts, with their scores in one metric."""
+
+    crews: Crews
     score: Floats
-    seconds: Floats  # NaN where it is not known
+
+    @property
+    def report(self) -> Ints:
+        return self.crews.report
+
+    @property
+    def runner(self) -> Ints:
+        return self.crews.runner
 
     def only(self, chosen: Mask) -> "Shared":
-        return Shared._make(column[chosen] for column in self)
+        if len(at := chosen.nonzero()[0]) == len(chosen):
+            return self
+        return Shared(Crews(self.report[at], self.runner[at], self.crews.seconds[at]), self.score[at])
 
 
 class Losses(NamedTuple):
@@ -55,79 +100,73 @@ class Losses(NamedTuple):
         """`owner`, `lost` and `n` are by report."""
         if not count(lost):
             return cls(0)
-        parts = np.unique(
-            np.append(np.arange(len(n)) * runners + owner, shared.report * runners + shared.runner)
+        _, report, runner, _ = shared.crews.parts
+        ran_none = np.ones(len(n), bool)
+        ran_none[report.compress(runner == owner.take(report))] = False
+        nearby, in_shards = (
+            sum_by(runner, picked(own, report), runners) + sum_by(owner, own * ran_none, runners)
+            for own in (lost, n)
         )
-        report, runner = np.divmod(parts, runners)
-        nearby, in_shards = (np.bincount(runner, own[report], runners) for own in (lost, n))
         return cls(int(total(lost)), nearby, nearby / np.maximum(in_shards, 1))
-
-
-def numbered(keys: Ints) -> tuple[Ints, Ints, Ints]:
-    """As `np.unique` with the inverse and the counts. It is quicker for keys that are nearly in order."""
-    order = keys.argsort(kind="stable")
-    ascending, is_new, places = keys[order], np.ones(len(keys), bool), np.empty(len(keys), np.int64)
-    np.not_equal(ascending[1:], ascending[:-1], out=is_new[1:])
-    sizes = np.diff(starts := is_new.nonzero()[0], append=len(keys))
-    places[order] = np.arange(len(starts)).repeat(sizes)
-    return ascending[starts], places, sizes
-
-
-def ranks(report: Ints, values: Floats) -> Floats:
-    """Each value's r within its report.
-
-    >>> ranks(np.array([0, 0, 0, 0, 1]), np.array([5.0, 7.0, 7.0, 9.0, 1.0])).tolist()
-    [-0.75, 0.0, 0.0, 0.75, 0.0]
-    """
-    if ((values.astype(np.float32) == values) & (values >= 0)).all():  # as lengths and passes are
-        _, level, ties = numbered(length_keys(report, values))
-    else:
-        _, level, ties = numbered(report << 32 | np.unique(values, return_inverse=True)[1])
-    sizes = np.bincount(report)
-    return ((2 * ties.cumsum() - ties)[level] - (2 * sizes.cumsum() - sizes)[report]) / sizes[report]
 
 
 def across_job(runner: Ints, apart: Floats, rollouts: Floats, runners: int) -> Floats:
     """Each worker's mean of `apart`, weighted by `rollouts`, less the median worker's."""
-    ran = np.bincount(runner, rollouts, runners)
-    means = np.bincount(runner, rollouts * apart, runners) / np.maximum(ran, 1)
+    ran = sum_by(runner, rollouts, runners)
+    means = sum_by(runner, rollouts * apart, runners) / np.maximum(ran, 1)
     return (means - np.median(means[ran > 0])) * (ran >= MIN_ACROSS) if count(ran) else means
 
 
 class WithinTasks:
-    """The test's sums. A *part* is one worker's rollouts in one shard.
+    """The test's sums, which are by part.
 
     `across` is how far each worker's mean over all its rollouts lies from its groups' means.
     """
 
     def __init__(self, shared: Shared, is_named: Mask, across: Floats, losses: Losses) -> None:
         self.shared, self._is_named, self._across, self._losses = shared, is_named, across, losses
-        keys, self.part, m = numbered(shared.report * len(is_named) + shared.runner)
-        report, self.runner = np.divmod(keys, len(is_named))
+        (self.part, report, self.runner, ran), sizes = shared.crews.parts, shared.crews.sizes
         self.rank = rank = ranks(shared.report, shared.score)
-        n, squares, cubes = (
-            np.bincount(shared.report, own)[report] * 1.0 for own in (None, rank * rank, rank * rank * rank)
+        squares = rank * rank
+        self._squares, self._cubes = (
+            sum_by(shared.report, own, len(sizes)) for own in (squares, squares * rank)
         )
-        self.information = m * (n - m) / n * is_named[self.runner]
-        self._sums = np.bincount(self.part, rank) * (self.information > 0)
-        self.variances = self.information * squares / np.maximum(n - 1, 1)
-        self._thirds = self.information * (n - 2 * m) * cubes / np.maximum((n - 1) * (n - 2), 1)
-        self._most_parts = int(np.bincount(report, minlength=1).max())
-        is_next = np.diff(shared.report * len(is_named) + shared.runner, prepend=-1) == 0
-        self._is_in_runs = 2 * np.bincount(shared.report, is_next)[report] >= n - FEW_ROLLOUTS
-        self.is_tested = self.of_runner(self.information) > 0
+        self._n, self._m = n, m = picked(1.0 * sizes, report), 1.0 * ran
+        self.information = m * (n - m) / n
+        if count(is_named) < len(is_named):
+            self.information *= picked(is_named, self.runner)
+        self._sums = sum_by(self.part, rank, len(m)) * (self.information > 0)
+        self.variances = self.information * picked(self._squares, report) / np.maximum(n - 1, 1)
+        # These three are by worker.
+        self._sum, self._variance, self._information = map(
+            self.of_runner, (self._sums, self.variances, self.information)
+        )
+        self.is_tested = self._information > 0
 
     def of_runner(self, by_part: Floats) -> Floats:
-        return np.bincount(self.runner, by_part, len(self._is_named)) * 1.0
+        return sum_by(self.runner, by_part, len(self._is_named)) * 1.0
+
+    @cached_property
+    def _third(self) -> Floats:
+        """Each worker's third moment of T."""
+        n, cubes = self._n, picked(self._cubes, self.shared.crews.parts.report)
+        return self.of_runner(self.information * (n - 2 * self._m) * cubes / np.maximum((n - 1) * (n - 2), 1))
+
+    @cached_property
+    def _is_in_runs(self) -> Mask:
+        """By report."""
+        sizes, again = self.shared.crews.sizes, (self.part[1:] == self.part[:-1]).nonzero()[0]
+        found: Mask = 2 * sum_by(self.shared.report.take(again), None, len(sizes)) >= sizes - FEW_ROLLOUTS
+        return found & (sizes > 0)
 
     @cached_property
     def gaps(self) -> Floats:
         """Each worker's effect, in the scores' own unit."""
-        report, runner, score, _ = self.shared
-        residual = score - (np.bincount(report, score) / np.maximum(np.bincount(report), 1))[report]
-        return np.bincount(runner, residual, len(self._is_named)) / np.maximum(
-            self.of_runner(self.information), 0.5
+        (crews, score), sizes = self.shared, self.shared.crews.sizes
+        residual = score - picked(
+            sum_by(crews.report, score, len(sizes)) / np.maximum(sizes, 1), crews.report
         )
+        return sum_by(crews.runner, residual, len(self._is_named)) / np.maximum(self._information, 0.5)
 
     @cached_property
     def sums(self) -> Floats:
@@ -142,26 +181,26 @@ class WithinTasks:
     def _unexplained(self, most_thinning: Floats) -> Floats:
         if not (self._losses.in_job or count(self._is_in_runs)) or not len(self.rank):
             return self._sums
-        sums, information = self.of_runner(self._sums), self.of_runner(self.information) + TINY
-        shown = np.clip(2 * np.sign(sums) * self._across / (np.abs(self.gaps) + TINY), 0.0, 1.0)
-        moved = (1 - shown) * np.maximum(np.sign(sums) * self.of_runner(self._sums * self._is_in_runs), 0.0)
+        sums, information, moved = self._sum, self._information + TINY, 0.0
+        if count(self._is_in_runs):
+            shown = np.clip(2 * np.sign(sums) * self._across / (np.abs(self.gaps) + TINY), 0.0, 1.0)
+            in_runs = self.of_runner(self._sums * picked(self._is_in_runs, self.shared.crews.parts.report))
+            moved = (1 - shown) * np.maximum(np.sign(sums) * in_runs, 0.0)
         explained = np.sign(sums) * np.minimum(
             np.abs(sums), moved + self._thinned(sums, information, most_thinning)
         )
-        return self._sums - (explained / information)[self.runner] * self.information
+        return self._sums - picked(explained / information, self.runner) * self.information
 
     @cached_property
     def _lengths(self) -> tuple[Floats, float] | None:
         """Each worker's sum of T for lengths, and the slope of scores on lengths. None if untimed."""
-        seconds = self.shared.seconds
-        if 2 * count(is_timed := ~np.isnan(seconds)) <= len(seconds):
+        if not self.shared.crews.length_ranks:
             return None
-        length = np.zeros(len(seconds))
-        length[is_timed] = ranks(self.shared.report[is_timed], seconds[is_timed])
+        length, is_timed = self.shared.crews.length_ranks
         # Scores that mostly tie vary less than lengths do, and yet the longest draws may have all the others.
         spread = min(total(length * length), total(self.rank * self.rank * is_timed))
         slope = TREND_SLACK * total(length * self.rank) / (spread + TINY)
-        return self.of_runner(np.bincount(self.part, length)), slope
+        return self.of_runner(sum_by(self.part, length, len(self.runner))), slope
 
     def _thinned(self, sums: Floats, information: Floats, most: Floats) -> Floats:
         """A worker that loses many draws finishes only the shorter ones.
@@ -189,7 +228,7 @@ class WithinTasks:
     @cached_property
     def is_thinned(self) -> Mask:
         """The workers whose shards lost very many draws, which explains most of how they differ."""
-        sums, information = self.of_runner(self._sums), self.of_runner(self.information) + TINY
+        sums, information = self._sum, self._information + TINY
         explained = self._thinned(sums, information, 2 * self._losses.share)
         least = np.maximum(MAX_THINNING - self._losses.share, 0.0)
         found: Mask = explained > np.maximum(np.abs(sums) / 2, least * information)
@@ -205,10 +244,11 @@ class WithinTasks:
         return self._suspects(self.sums)
 
     def _suspects(self, by_part: Floats) -> Floats:
-        sums, variance, third, information = map(
-            self.of_runner, (by_part, self.variances, self._thirds, self.information)
-        )
+        sums, variance, information = self.of_runner(by_part), self._variance, self._information
         limit = _limit(count(self.is_tested))
+        if not count((np.abs(sums) >= LEAST_SUM) & (sums * sums / (variance + TINY) > limit)):
+            return np.zeros(len(sums))  # no `squares` are larger than those
+        third = self._third
 
         def squares(sums: Floats) -> Floats:
             """Bernstein's form of z ** 2, which allows for a long tail on that side."""
@@ -218,8 +258,7 @@ class WithinTasks:
         if count(is_suspect) and count(varies := variance > 0) >= WITNESSES:
             # One worker that is far off makes all the others look a little off the other way.
             apart, plainly = (
-                own - np.median(own[varies] / information[varies]) * information
-                for own in (sums, self.of_runner(self._sums))
+                own - np.median(own[varies] / information[varies]) * information for own in (sums, self._sum)
             )
             # Workers that differ only in how much of their effects is explained do not differ.
             usual = min(np.median(squares(own)[varies]) for own in (apart, plainly))
@@ -232,15 +271,19 @@ class WithinTasks:
 
         One rollout moves a worker's sum of T by 2 at most, and that of V by 1. A whole report removes a part.
         """
-        sums, variance = self.of_runner(self._sums), self.of_runner(self.variances)
-        limit = _limit(max(count(self.is_tested) - self._most_parts, 0))
+        sums, variance, report = self._sum, self._variance, self.shared.crews.parts.report
+        most_parts = int(sum_by(report, None, len(self._squares)).max(initial=0))
+        limit = _limit(max(count(self.is_tested) - most_parts, 0))
 
         def may_pass(sums: Floats, variance: Floats) -> Mask:
             found: Mask = (sums + 1e-6 >= LEAST_SUM) & (np.square(sums + 1e-6) > limit * variance)
             return found
 
-        without = may_pass(np.abs(sums[self.runner] - self._sums), variance[self.runner] - self.variances)
-        found: Mask = may_pass(np.abs(sums) + 2, variance - 1) | (self.of_runner(without) > 0)
+        without = may_pass(
+            np.abs(picked(sums, self.runner) - self._sums), picked(variance, self.runner) - self.variances
+        )
+        found = may_pass(np.abs(sums) + 2, variance - 1)
+        found[self.runner.compress(without)] = True
         return found
 
     def against_the_rest(self, suspects: Floats) -> tuple[Floats, Floats]:
@@ -249,15 +292,20 @@ class WithinTasks:
         A sound worker must not be blamed for the company that it kept. So other suspects are left out, and so
         are shards whose other workers lie far the other way across the job.
         """
-        (report, runner, _, _), m = self.shared, np.bincount(self.part)[self.part]
-        rest = np.bincount(report, is_rest := suspects[runner] == 0)[report]
-        rank, across = (
-            np.bincount(report, own * is_rest)[report] / np.maximum(rest, 1)
-            for own in (self.rank, self._across[runner])
+        report, runner, reports = self.shared.report, self.shared.runner, len(self._squares)
+        at = (~(is_rest := picked(suspects == 0, runner))).nonzero()[0]
+        rest, rank, across = (
+            sum_by(report, own, reports)[report[at]]
+            for own in (is_rest, self.rank * is_rest, picked(self._across, runner) * is_rest)
         )
-        weight = rest / (rest + m) * ~is_rest * (-2 * suspects[runner] * across < np.abs(self.gaps[runner]))
+        rank, across, runner = rank / np.maximum(rest, 1), across / np.maximum(rest, 1), runner[at]
+        weight = (
+            rest
+            / (rest + self._m[self.part[at]])
+            * (-2 * suspects[runner] * across < np.abs(self.gaps[runner]))
+        )
         sums, information = (
-            np.bincount(runner, own, len(suspects)) for own in (weight * (self.rank - rank), weight)
+            sum_by(runner, own, len(suspects)) for own in (weight * (self.rank[at] - rank), weight)
         )
         return sums / (information + TINY), information
 

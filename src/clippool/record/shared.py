@@ -15,7 +15,7 @@ from clippool.model.provenance import CENSORING_CAUSES, Provenance, source_key, 
 from clippool.model.rows import Rows
 from clippool.pooling.reports import Floats, Ints, Mask, count, total
 from clippool.pooling.shared_shards import MIXED
-from clippool.pooling.within_tasks import Losses, Shared, WithinTasks, across_job
+from clippool.pooling.within_tasks import Crews, Losses, Shared, WithinTasks, across_job
 from clippool.record.tally import MIN_WORKERS, TALLY, tally_from
 
 ROLLOUTS_PER_REPORT = 4.0
@@ -83,7 +83,7 @@ class SharedReports:
         lost = np.bincount(at, self._lost, len(worker)) * 1.0
 
         def test_on(chosen: Mask) -> WithinTasks:
-            shared = Shared(report, runner, self._score, self._seconds).only(chosen)
+            shared = Shared(Crews(report, runner, self._seconds), self._score).only(chosen)
             losses = Losses.of(shared, owner, lost, n, len(keys))._replace(preempted=self._preempted)
             return WithinTasks(shared, keys != 0, across, losses)
 

@@ -1,5 +1,7 @@
 """What a job's table of draws says beside its scores: why shards failed, what ran, and with which code."""
 
+from operator import attrgetter
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -20,17 +22,17 @@ def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[
     A draw that was not heard to start did not run, and a score with no length only gives a rollout up.
     One that ran and was then made void is DENIED as RETRIED.
     """
-    rows, task_code = draws.array, dict[str, list[str]]()
-    for runner in runners:
-        if runner.version:
-            task_code.setdefault(runner.version, []).append(runner.name)
+    versions = {one.version for one in runners} - {""}
+    task_code = {version: list[str]() for version in versions}
+    if len(versions.union(note.task_code)) > 1:  # or else a result names nobody
+        for runner in filter(attrgetter("version"), runners):
+            task_code[runner.version].append(runner.name)
+    rows = draws.array
     stage = np.ascontiguousarray(rows["stage"])
-    seconds, is_open = rows["seconds"], stage == int(Stage.GRANTED)
-    ran = np.count_nonzero(stage == int(Stage.LOST)) + np.count_nonzero(seconds.take(is_open.nonzero()[0]))
-    ran += np.count_nonzero((stage == int(Stage.SCORED)) & (seconds == seconds))
-    ran += np.count_nonzero(
-        rows["cause"].take((stage == int(Stage.DENIED)).nonzero()[0]) == int(Cause.RETRIED)
-    )
+    ran = np.count_nonzero(stage >= int(Stage.LOST))
+    ran -= np.count_nonzero(stage[np.isnan(rows["seconds"])] == int(Stage.SCORED))
+    ran += np.count_nonzero(rows["seconds"][stage == int(Stage.GRANTED)])
+    ran += np.count_nonzero(rows["cause"][stage == int(Stage.DENIED)] == int(Cause.RETRIED))
     (both := Notes()).add(note)
     both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(ran)}))
     return replace(both.total(both.failures.listed()), map_ended=note.map_ended)

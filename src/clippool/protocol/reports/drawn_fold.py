@@ -5,7 +5,7 @@ The figures are those that `fold.folded` gives for the same rollouts in cells.
 
 import math
 from collections.abc import Mapping
-from functools import lru_cache
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
 from clippool.model.draws import Draws, Runner
-from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.model.provenance import EVERY_ROLLOUT, source_key
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spans import Ints
@@ -25,15 +25,11 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Flags
 from clippool.protocol.reports.values import row_dtype
 
-REMEMBERED_RUNNERS = 32_768  # one fleet's runners recur from job to job, and hashing them is slow
 ROLLOUTS_AT_ONCE = 2**15  # so that the arrays fit the cache
 
 
-@lru_cache(REMEMBERED_RUNNERS)
-def _keys_of(runner: Runner) -> bytes:
-    """Those of its name, and of its name within its team."""
-    keys = key_of(runner.name) if runner.name else 0, Runner(runner.name, runner.team).key
-    return np.array(keys, np.uint64).tobytes()
+def _keys_of(names: list[str]) -> NDArray[np.uint64]:
+    return np.fromiter(map(source_key if "" in names else key_of, names), np.uint64, len(names))
 
 
 class Fleet:
@@ -41,12 +37,14 @@ class Fleet:
 
     def __init__(self, runners: Mapping[int, Runner]) -> None:
         self.runners, self._keys = list(runners.values()), np.fromiter(runners, np.uint64, len(runners))
-        keys = np.frombuffer(b"".join(map(_keys_of, self.runners)), np.uint64)
-        self.name_keys, self.worker_keys = keys.reshape(-1, 2).T.copy()
+        self.names, teams = [one.name for one in self.runners], [one.team for one in self.runners]
+        self.name_keys = self.worker_keys = _keys_of(self.names)
+        if len(set(teams)) > 1:
+            self.worker_keys = self.name_keys + np.uint64(3) * np.fromiter(map(key_of, teams), np.uint64)
 
     def numbers(self, keys: NDArray[np.uint64]) -> Ints:
         """Keys are hashes, so their low bits find most of them in a table."""
-        mask = 2 ** (len(self._keys).bit_length() + 4) - 1
+        mask = 2 ** (len(self._keys).bit_length() + 5) - 1
         table = np.zeros(mask + 1, np.int32)
         table[self._keys.view(np.intp) & mask] = np.arange(len(self._keys))
         found: Ints = table.take(keys.view(np.intp) & mask).astype(np.intp)
@@ -64,11 +62,12 @@ class DrawnFold:
     def __init__(self, spec: Spec, draws: Draws, open_as: Cause, only_complete: bool = False) -> None:
         self._spec, self._size, rows = spec, spec.most_rollouts or 1, draws.array
         self._fleet, (counted, lost) = Fleet(draws.runners), drawn_of(rows, open_as)
-        numbers = rows["rollout"].take(counted).astype(np.intp)
+        numbers = rows["rollout"][counted].astype(np.intp)
         sizes = np.diff(numbers.searchsorted(np.arange(spec.shards + 1) * self._size))
         self.partial = ShardSet.of_sorted(((sizes > 0) & (sizes < self._size)).nonzero()[0])
-        ran = self._fleet.numbers(rows["runner"].take(counted))
-        self.runners = [self._fleet.runners[at] for at in np.bincount(ran).nonzero()[0].tolist()]
+        ran = self._fleet.numbers(rows["runner"][counted])
+        self._has_counted = np.zeros(len(self._fleet.runners), bool)
+        self._has_counted[ran] = True
 
         scores = draws.score_matrix.take(counted, axis=0)
         counts = sizes >= (self._size if only_complete else 1)
@@ -92,14 +91,15 @@ class DrawnFold:
 
         self._scores, self._seconds = (
             spread(scores + 0.0, np.nan),
-            spread(rows["seconds"].take(counted), np.nan),
+            spread(rows["seconds"][counted], np.nan),
         )
         self._lost = lost.only(counts.take(lost.rollout // self._size))
-        self._losers = self._fleet.numbers(rows["runner"].take(self._lost.place))
+        self._losers = self._fleet.numbers(rows["runner"][self._lost.place])
         charged = self._charged(numbers.take(starts), ran.take(starts))
         workers = self._fleet.worker_keys
         is_helped = workers.take(ran) != workers.take(charged).repeat(sizes)
-        self._helpers = spread((ran + 1) * is_helped - 1, NOBODY)
+        ran[(~is_helped).nonzero()[0]] = NOBODY
+        self._helpers = spread(ran, NOBODY)
         self._is_shared = np.logical_or.reduceat(is_helped, starts)
         self.rows = self._figures(draws.metrics)
         self.rows["worker"] = self._fleet.name_keys.take(charged)
@@ -124,8 +124,12 @@ class DrawnFold:
         rows["shard"], rows["unscored"] = self._shards, self._size - rows["values"][:, first, 2]
         return rows
 
+    def runners(self) -> list[Runner]:
+        """Those whose draws count."""
+        return list(compress(self._fleet.runners, self._has_counted.tobytes()))
+
     def name_of(self, key: int) -> str:
-        return self._fleet.runners[int((self._fleet.name_keys == np.uint64(key)).argmax())].name
+        return self._fleet.names[int((self._fleet.name_keys == np.uint64(key)).argmax())]
 
     def worker_keys(self) -> bytes:
         """As `sources.worker_keys`."""
@@ -146,9 +150,9 @@ class DrawnFold:
             lost = Ragged(lost.sizes + is_rerun, np.insert(lost.values, firsts, retried))
         if not (is_listed.any() or len(lost.values)):
             return None
-        helpers, names = _ragged(self._helpers, self._is_shared), [one.name for one in self._fleet.runners]
+        helpers = _ragged(self._helpers, self._is_shared)
         columns = _ragged(self._scores, is_listed), _ragged(self._seconds, is_timed), helpers, helpers, lost
-        return Provenances(names, self._fleet.name_keys, *columns)
+        return Provenances(self._fleet.names, self._fleet.name_keys, *columns)
 
     def _listed(self, lost: LostRows) -> Ragged:
         found, (shards, rollouts) = np.zeros(len(lost.place), LOST), np.divmod(lost.rollout, self._size)

@@ -57,7 +57,7 @@ class Folds:
     def runners(self) -> list[Runner]:
         """Those whose draws count."""
         if self._drawn:
-            return self._drawn.runners
+            return self._drawn.runners()
         keys = (draws := self._stored.draws).array["runner"].take(drawn_of(draws.array).counted)
         return list(map(draws.runners.__getitem__, distinct(keys).tolist()))
 
