@@ -2,24 +2,37 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
+INSTALL := pip install --quiet --disable-pip-version-check
 BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
-# Each test process may start a cluster of its own, so some cores are left for the nodes.
-TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(max(len(os.sched_getaffinity(0)) * 3 // 8, 2))")
-PYTEST_OPTIONS := -n $(TEST_PROCESSES) --dist loadgroup --no-loadscope-reorder -ra $(MORE_OPTIONS)
+CORES := $(shell $(PYTHON) -c "import os; print(len(os.sched_getaffinity(0)))")
+share = $(shell $(PYTHON) -c "print(max($(CORES) * $(1) // 8, 2))")
+# Tests run in two pools. One that starts a cluster needs several cores at times, and mostly waits.
+# One that only computes takes whatever time those leave. With few cores it would starve, so the pools take turns.
+TEST_PROCESSES ?= $(call share,3)
+COMPUTE_PROCESSES ?= $(call share,5)
+POOLS_AT_ONCE := $(shell $(PYTHON) -c "print(2 if $(CORES) >= 16 else 1)")
+PYTEST_OPTIONS := --dist loadgroup --no-loadscope-reorder -ra $(MORE_OPTIONS)
 
 # Tests start thousands of processes, and numpy would start a thread for each core in every one.
-quick test test-floors: export OPENBLAS_NUM_THREADS = 1
+quick test-clusters test-compute test-floors: export OPENBLAS_NUM_THREADS = 1
 
-.PHONY: demo quick test test-floors lint bytecode
+.PHONY: demo quick test test-clusters test-compute test-floors lint bytecode
 
 demo: $(VENV)/installed
 	$(BIN)/clippool demo
 
 quick: bytecode
-	$(BIN)/pytest $(PYTEST_OPTIONS) --quick
+	$(BIN)/pytest -n $(COMPUTE_PROCESSES) $(PYTEST_OPTIONS) --quick
 
 test: bytecode
-	$(BIN)/pytest $(PYTEST_OPTIONS)
+	@$(MAKE) --no-print-directory --keep-going --jobs $(POOLS_AT_ONCE) --output-sync=$(if $(filter 1,$(POOLS_AT_ONCE)),none,target) \
+		test-clusters test-compute
+
+test-clusters: bytecode
+	$(BIN)/pytest -n $(TEST_PROCESSES) $(PYTEST_OPTIONS) --pool clusters
+
+test-compute: bytecode
+	nice -n 19 $(BIN)/pytest -n $(COMPUTE_PROCESSES) $(PYTEST_OPTIONS) --pool compute
 
 # Where PYTHONDONTWRITEBYTECODE is set, each of those processes would otherwise compile the source again.
 bytecode: $(VENV)/installed-dev
@@ -29,14 +42,21 @@ bytecode: $(VENV)/installed-dev
 FLOORS := build/floors
 FLOOR_TESTS := tests/storage tests/protocol tests/coding tests/test_http_api.py tests/cli/test_job_verbs.py \
 	tests/migration/test_fixtures.py
-test-floors:
+test-floors: $(FLOORS)/installed
+	$(FLOORS)/bin/pytest -n $(call share,1) $(PYTEST_OPTIONS) $(FLOOR_TESTS)
+
+$(FLOORS)/pins.txt: pyproject.toml
 	$(PYTHON) -m venv $(FLOORS)
 	$(PYTHON) -c 'import tomllib; print(*tomllib.load(open("pyproject.toml", "rb"))["project"]["dependencies"], sep="\n")' \
-		| sed 's/>=/==/' >$(FLOORS)/pins.txt
-	$(FLOORS)/bin/pip install --quiet --disable-pip-version-check --requirement $(FLOORS)/pins.txt \
-		--editable . hypothesis pytest pytest-timeout pytest-xdist
+		| sed 's/>=/==/' >$@.new
+	$(FLOORS)/bin/$(INSTALL) --requirement $@.new hypothesis pytest pytest-timeout pytest-xdist
 	$(FLOORS)/bin/python -c 'import google_crc32c; assert google_crc32c.implementation == "c"'
-	$(FLOORS)/bin/pytest $(PYTEST_OPTIONS) $(FLOOR_TESTS)
+	@mv $@.new $@
+
+# Each environment builds the C modules in the same place, so never while the other builds or uses them.
+$(FLOORS)/installed: $(BUILD_INPUTS) $(FLOORS)/pins.txt | $(VENV)/installed-dev
+	$(FLOORS)/bin/$(INSTALL) --no-deps --editable .
+	@touch $@
 
 lint: $(VENV)/installed-dev
 	$(BIN)/ruff check .
@@ -49,9 +69,10 @@ $(BIN)/pip:
 	$(PYTHON) -m venv $(VENV)
 
 $(VENV)/installed: $(BUILD_INPUTS) | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
+	$(BIN)/$(INSTALL) --editable .
 	@touch $@
 
 $(VENV)/installed-dev: $(BUILD_INPUTS) | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	$(BIN)/$(INSTALL) --no-compile --editable '.[dev]'
+	@$(BIN)/python -W ignore -m compileall -qq -j 0 $(VENV)/lib || true # on all cores. A few packages ship files that cannot compile
 	@touch $@ $(VENV)/installed

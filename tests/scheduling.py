@@ -19,12 +19,14 @@ _guarded = []  # the quick test that is running
 
 def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="leave out the integration tests and the slow ones")
+    parser.addoption("--pool", choices=["clusters", "compute"], help="run only that part of `make test`")
     parser.addoption("--no-skips", action="store_true", help="fail a test that lacks a tool or a right")
 
 
 def pytest_configure(config):
     for name, meaning in LEFT_OUT_OF_QUICK.items():
         config.addinivalue_line("markers", f"{name}: {meaning}")
+    config.addinivalue_line("markers", "computes: it starts processes, but only to keep one core busy")
     if config.option.quick:
         os.environ["CLIPPOOL_PROCESSES"] = "1"  # or a ranking would fork
         sys.addaudithook(_refuse_integration)
@@ -66,6 +68,17 @@ def _is_quick(item):
     return "cluster" not in item.fixturenames and not any(map(item.get_closest_marker, LEFT_OUT_OF_QUICK))
 
 
+def _pools(items):
+    """A file whose tests share a fixture stays in one pool."""
+    acting = {
+        item for item in items if "cluster" in item.fixturenames or item.get_closest_marker("integration")
+    }
+    acting -= {item for item in acting if item.get_closest_marker("computes")}
+    files = {item.path for item in acting if _shares_a_fixture(item)}
+    acting |= {item for item in items if item.path in files and _shares_a_fixture(item)}
+    return {item: "clusters" if item in acting else "compute" for item in items}
+
+
 def _shares_a_fixture(item):
     return any(found[-1].scope == "module" for found in item._fixtureinfo.name2fixturedefs.values())
 
@@ -78,11 +91,18 @@ def _turn(item):
     return zlib.crc32(item.nodeid.encode()) * (0.6 if place in LONGEST else 1)
 
 
+def _keep_only(config, items, is_kept):
+    config.hook.pytest_deselected(items=[item for item in items if not is_kept(item)])
+    items[:] = filter(is_kept, items)
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
     if config.option.quick:
-        config.hook.pytest_deselected(items=[item for item in items if not _is_quick(item)])
-        items[:] = filter(_is_quick, items)
+        _keep_only(config, items, _is_quick)
+    if config.option.pool:
+        pools = _pools(items)
+        _keep_only(config, items, lambda item: pools[item] == config.option.pool)
     for item in filter(_shares_a_fixture, items):
         item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
     items.sort(key=_turn)

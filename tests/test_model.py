@@ -8,6 +8,7 @@ from proofs.check import BUGS, SLOW_BUGS, SMALL, check
 
 pytestmark = [
     pytest.mark.integration,
+    pytest.mark.computes,
     pytest.mark.skipif(not shutil.which("spin"), reason="needs Spin"),
     pytest.mark.timeout(900),
 ]
