@@ -21,7 +21,7 @@ from tests.backup.test_shares_in_upgrade import piece
 
 @pytest.fixture
 def series(tmp_path, monkeypatch):
-    async def load(operator, jobs, digests, summary, vouched):
+    async def load(operator, jobs, digests, summary, vouched, displaced=None):
         summary.jobs += len(list(jobs))
 
     monkeypatch.setattr(copying, "load", load)

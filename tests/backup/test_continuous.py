@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import clippool
-from clippool.node.backup import backup_file, interrupted, parts, series
+from clippool.node.backup import backup_file, interrupted, packs, parts, series
 from clippool.node.backup.stores import open_store
 from tests.backup.site import PLAN, Site, finish, report, survive_the_loss_of_every_disk
 from tests.node.harness import cli, eventually
@@ -160,7 +160,7 @@ def test_the_next_writer_mends_damage_and_deletes_what_a_killed_one_left(tmp_pat
         site.start(*site.names)
 
         def is_mended():
-            jobs, damaged = interrupted.read_pieces(series.find(open_store(backup.location)))
+            jobs, damaged = packs.read_all(series.find(open_store(backup.location)))
             return not damaged and any(map(interrupted.entry_in, jobs.values())) and not left.exists()
 
         eventually(is_mended, "the open job to be saved again")

@@ -26,9 +26,9 @@ SCHEDULED = {"task": "slow_ones:run", "shards": 10, "rollouts_per_shard": 1, "re
 
 
 @contextmanager
-def worker(site, *, is_first=False, modules=("slow_ones", "early_ones")):
+def worker(site, *, is_first=False, modules=("slow_ones", "early_ones"), task=TASK):
     for module in modules:
-        (site.dir / f"{module}.py").write_text(TASK)
+        (site.dir / f"{module}.py").write_text(task)
     env = os.environ | site.env() | {"IS_FIRST": "1" * is_first}
     arguments = command("worker", *(f"--task={module}:run" for module in modules), "--concurrency", 40)
     with subprocess.Popen(arguments, env=env, cwd=site.dir) as process:

@@ -96,7 +96,7 @@ def test_a_later_history_does_not_erase_a_redo_that_the_series_has(tmp_path):
             ]
 
 
-def test_a_forgotten_job_whose_id_was_submitted_again_is_named(tmp_path):
+def test_a_forgotten_job_whose_id_was_submitted_again_comes_back_under_another(tmp_path):
     (store := tmp_path / "store").mkdir()
     with Site(tmp_path / "site", store) as site, site.client() as client:
         client.submit("job", shards=10, **PLAN)
@@ -109,4 +109,6 @@ def test_a_forgotten_job_whose_id_was_submitted_again_is_named(tmp_path):
         shutil.copytree(f"{new}/open", f"{old}/open", dirs_exist_ok=True)  # as if it had kept its series
         site.start(*site.names)
         site.wait_healthy()
-        assert site.verb("restore", old, code=1)["conflicting"] == ["job"]
+        [(new_id, old_id)] = site.verb("restore", old)["renamed"].items()
+        assert old_id == "job" and [one.shard for one in client.job(new_id).reports()] == [0, 1, 2]
+        assert client.job("job").status().status == "running"

@@ -8,7 +8,7 @@ import pytest
 from clippool.model.errors import Invalid, NotFound
 from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec, key_of
-from clippool.node.backup import backup_file, interrupted, packs, parts
+from clippool.node.backup import backup_file, packs, parts
 from clippool.node.backup.packs import Piece
 from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.series import CLOSED, MARKS, OPEN, Series, find
@@ -26,8 +26,11 @@ def series(tmp_path):
     return Series(open_store(str(tmp_path)), "one")
 
 
-def add_job(series, name, closed_ms, late_shards=(), lacks=None, has_counted=True):
-    entry, counted = Entry(name, StoredSpec.of(Spec(shards=9, deadline_s=9)), 0, 1), reports_of(0, [0])
+def add_job(series, name, closed_ms, late_shards=(), lacks=None, has_counted=True, counted=None):
+    entry, counted = (
+        Entry(name, StoredSpec.of(Spec(shards=9, deadline_s=9)), 0, 1),
+        counted or reports_of(0, [0]),
+    )
     closed = conclude(Sealed(entry, counted, counted.digest(), [], Note(), "cancelled", False), closed_ms)
     late = reports_of(1, late_shards)
     digests = table_of([(key_of(name), closed_ms, tag_of(lacks or late))])
@@ -57,6 +60,23 @@ def test_copies_of_a_job_merge_and_compaction_drops_only_expired_reports(series)
     parts.compact(series, parts.next_to_compact(series.sizes(CLOSED), 40), 40)
     assert [job.packed[1:] for job in jobs_in(series)] == [(None, None)] * 2
     assert parts.next_to_compact(series.sizes(CLOSED), 40) == []
+
+
+def test_compaction_keeps_both_results_of_a_job_that_closed_twice(series):
+    names = [add_job(series, "job", closed_ms, [closed_ms // 10]) for closed_ms in (10, 20)]
+    merged, _ = parts.compact(series, names, 0)
+    parts.compact(series, [merged, add_job(series, "job", 20, [3])], 0)
+    late = {job.closed.closed_ms: unpack_reports(job.packed.late).array["shard"] for job in jobs_in(series)}
+    assert {at_ms: shards.tolist() for at_ms, shards in late.items()} == {10: [1], 20: [2, 3]}
+
+
+def test_a_reader_of_format_1_refuses_a_series_that_this_release_writes_to(series, monkeypatch):
+    add_job(series, "job", 10)
+    series.declare_format()
+    assert len(jobs_in(series)) == 1 and not series.sizes("rounds")
+    monkeypatch.setattr("clippool.node.backup.series.FORMAT", 1)
+    with pytest.raises(Invalid, match="needs a later release"):
+        series.last_round()
 
 
 def test_a_lack_of_late_reports_ends_only_with_a_copy_that_has_them(series):
@@ -117,10 +137,10 @@ def test_an_open_job_stays_until_its_result_is_saved_even_if_the_cluster_loses_i
     for at_ms in 10, 20:
         pieces = [Piece(key, 1, "standing", "n1/0", 0, at_ms, standing) for key in (1, 2)]
         series.add(OPEN, at_ms, packs.pack([*pieces, Piece(1, 1, "reports", "n1/0", 0, at_ms, rows)]))
-    OpenSaver(series, None).tidy(lambda keys: keys & {2}, lost_before_ms=15)
-    kept = {(one.kind, one.at_ms) for one in interrupted.read_pieces(series)[0][1]}
+    OpenSaver(series, None).tidy(lambda: {(2, 1)}, lost_before_ms=15)
+    kept = {(one.kind, one.at_ms) for one in packs.read_all(series)[0][1, 1]}
     assert kept == {("reports", 10), ("reports", 20), ("standing", 20)}
-    OpenSaver(series, None).tidy(lambda keys: keys, lost_before_ms=0)
+    OpenSaver(series, None).tidy(lambda: {(1, 1), (2, 1)}, lost_before_ms=0)
     assert not series.sizes(OPEN)
 
 

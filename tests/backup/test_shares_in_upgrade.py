@@ -1,11 +1,6 @@
 """An earlier release cannot turn a restored job's shares off, or read its changed labels."""
 
-import asyncio
-from types import SimpleNamespace
-from unittest import mock
-
 import msgspec
-import pytest
 
 from clippool.ledger.amendments import amend
 from clippool.model.amendments import Amendment
@@ -62,17 +57,6 @@ def test_so_does_one_whose_label_was_removed_by_its_digest(tmp_path, monkeypatch
         assert (summary.too_new, summary.interrupted) == (["digest"], ["key"])
 
     run(scenario)
-
-
-@pytest.mark.parametrize("accept_loss_before", [0, 9])
-def test_an_open_job_that_may_lack_reports_waits_for_the_upgrade(monkeypatch, accept_loss_before):
-    cluster = SimpleNamespace(known_format=recovery.MERGE_FORMAT - 1, accept_loss_before=accept_loss_before)
-    cluster.placement_of, operator = lambda _: SimpleNamespace(quorum=1), mock.AsyncMock()
-    operator.link.call.return_value = [None]  # its replica has no result
-    now, summary = SimpleNamespace(map=cluster, holders_of=lambda _: [("n1", 0)]), copying.Summary()
-    monkeypatch.setattr(recovery, "reach", mock.AsyncMock(return_value=now))
-    asyncio.run(recovery._top_up_all(operator, {"job": [piece("job")]}, summary))
-    assert (summary.too_new, summary.open) == ((["job"], []) if accept_loss_before else ([], ["job"]))
 
 
 def test_a_deleted_job_is_not_said_to_be_interrupted(tmp_path, monkeypatch):

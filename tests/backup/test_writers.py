@@ -69,11 +69,13 @@ class Replicas:
 
 def rewrite_all(saver):
     saver._damaged.update(saver._series.sizes(OPEN))
-    saver.tidy(lambda keys: set(), 0)
+    saver.tidy(set, 0)
 
 
 def deadlines_in(series):
-    return {note.deadline_s for _, note in interrupted.standings_in(interrupted.read_pieces(series)[0][1])}
+    return {
+        note.deadline_s for _, note in interrupted.standings_in(packs.read_all(series)[0][1, ENTRY.nonce])
+    }
 
 
 def test_a_paused_writers_news_outlast_what_has_a_later_time(series):
@@ -98,14 +100,14 @@ def test_a_replica_on_an_old_disk_does_not_replace_what_it_has_forgotten(series)
 def test_writers_go_on_from_each_others_packs_and_save_a_lost_one_again(series):
     first, second = OpenSaver(series, replicas := Replicas()), OpenSaver(series, replicas)
     replicas.save_by(first, 1)
-    before = interrupted.read_pieces(series)
+    before = packs.read_all(series)
     replicas.save_by(second, 2)
     rewrite_all(second)
     replicas.save_by(first, 3)
-    assert interrupted.read_pieces(series) == before
+    assert packs.read_all(series) == before
     series.delete(OPEN, *series.sizes(OPEN))
     replicas.save_by(first, 1)
-    assert interrupted.read_pieces(series) == before
+    assert packs.read_all(series) == before
 
 
 def test_a_deleted_job_leaves_every_pack_at_once_and_no_cut_off_writer_brings_it_back(series, monkeypatch):
@@ -114,9 +116,9 @@ def test_a_deleted_job_leaves_every_pack_at_once_and_no_cut_off_writer_brings_it
         replicas.shards = list(range(shards))
         replicas.save_by(cut_off, shards)
     monkeypatch.setattr(saving_open, "TIDIED_BYTES", 1)
-    saver.tidy({1}.intersection, 0, deleted={1}, for_s=600)
+    saver.tidy(set, 0, deleted={(1, ENTRY.nonce)}, for_s=600)
     replicas.save_by(cut_off, 9, REPLICAS[2:], closed={1})
-    assert list(interrupted.read_pieces(series)[0]) == [2]
+    assert list(packs.read_all(series)[0]) == [(2, ENTRY.nonce)]
 
 
 @pytest.mark.parametrize("lost", [[0], [1], [0, 1]])
@@ -127,7 +129,7 @@ def test_no_loss_of_packs_revives_a_void_report(series, lost):
         replicas.redos = [RedoDecision("broken", [(0, 0)])]
     copies = [name for name, data in series.each(OPEN) if b"broken" in data]
     series.delete(OPEN, *(copies[at] for at in lost))
-    for restored in interrupted.close_all(interrupted.read_pieces(series)[0], 9):
+    for restored in interrupted.close_all(packs.read_all(series)[0].values(), 9):
         assert list(restored.closed.counted) == ([2] if lost[1:] else [1, 2])
 
 
@@ -138,8 +140,8 @@ def test_damage_to_a_packs_lengths_costs_only_the_pieces_that_it_hits():
 
 def test_the_remains_of_a_job_that_had_ended_are_not_kept_after_a_loss(series):
     Replicas().save_by(saver := OpenSaver(series, Replicas()), 1)
-    asyncio.run(saver.keep_all(2, {1}.intersection))
-    assert saver.kept_since(0) == {2}
+    saver.keep_all(2, {1}.intersection)
+    assert list(saver.kept()) == [(2, ENTRY.nonce)]
 
 
 def test_jobs_are_kept_after_a_second_loss_that_old_disks_give_the_same_version(series, monkeypatch):
@@ -155,33 +157,9 @@ def test_jobs_are_kept_after_a_second_loss_that_old_disks_give_the_same_version(
         for job_id, accept_loss_before in [("first", 9), ("second", 0), ("third", 9)]:  # noqa: B007
             await submit(world, job_id)
             await (shipper := Shipper(operator, series, order)).save()
-        assert shipper._open.kept_since(0) == set(map(key_of, ["first", "second", "third"]))
+        assert {key for key, _ in shipper._open.kept()} == set(map(key_of, ["first", "second", "third"]))
 
     run(scenario)
-
-
-@pytest.mark.parametrize(
-    "loss", [{"accept_loss_before": 2}, {"given_up": ["n1/0"]}], ids=["accept-loss", "recover"]
-)
-@pytest.mark.parametrize(("closed_ms", "is_kept"), [(9, False), (11, True)])
-def test_a_new_writer_keeps_a_job_whose_result_the_last_one_saved_after_a_loss(
-    series, monkeypatch, loss, closed_ms, is_kept
-):
-    """The last writer ended its last round before the operator acted, and failed in the next."""
-
-    def kept_by_a_new_writer(job_id):
-        series.add(OPEN, 1, packs.pack([packs.Piece(key_of(job_id), 1, "entry", "n1/0", 0, 1, b"")]))
-        shipper = Shipper(mock.Mock(), series, keeper.Order("", "n1", [], BackupSettings("/store"), "one"))
-        shipper._save_ledger = mock.AsyncMock(return_value=True)
-        asyncio.run(shipper.save())
-        return shipper._open.kept_since(0)
-
-    series.replace_rounds([], Round(10, 10))
-    add_job(series, "job", closed_ms)
-    now = Reach([], replace(PartitionMap.first([REPLICAS] * PARTITIONS), **loss), {})
-    monkeypatch.setattr("clippool.node.backup.shipper.reach", mock.AsyncMock(return_value=now))
-    for job_id in "job", "one from after the loss":
-        assert kept_by_a_new_writer(job_id) == ({key_of("job")} if is_kept else set())
 
 
 def test_a_writer_whose_clock_is_ahead_expires_nothing(series):

@@ -449,6 +449,8 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
                 f"These jobs closed without some of the backup's reports: {some(summary.closed_early)}. "
                 "Those are now late reports, which a job with `from_job` takes over."
             )
+        if summary.renamed:
+            print(f"These jobs have new ids, since others have their own: {some(list(summary.renamed))}")
         if summary.tokens_off:
             print(
                 f"These tokens are off, as any may have been revoked since: {some(summary.tokens_off)}. "

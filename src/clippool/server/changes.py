@@ -49,6 +49,7 @@ class Surveyed(msgspec.Struct):
     open: dict[int, int]  # by key, a number that changes whenever the job does
     unlisted_s: float = 0  # a shipper of a release before 0.13 needs the field
     now_ms: int = 0  # by its clock. 0 from a release before 0.13
+    run: int = 0  # changes whenever its process restarts
 
 
 class ListRecords(msgspec.Struct, tag="records"):
@@ -130,6 +131,7 @@ async def survey(reducer: Reducer, asked: Survey) -> Surveyed:
         partitions,
         versions,
         now_ms=reducer.ports.clock.wall_ns() // 10**6,
+        run=_RUN,
     )
 
 

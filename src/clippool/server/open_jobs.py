@@ -11,7 +11,6 @@ from clippool.protocol.reports.values import RedoDecision
 from clippool.reducer.process import Reducer
 from clippool.storage.encoding import unpack_reports
 
-MERGE_FORMAT = 12
 ADD_LATE_FORMAT = 13  # an earlier release does not know `AddLate`
 
 

@@ -36,7 +36,8 @@ from clippool.storage.folder import either_copy, twice, verified, with_checksum
 from clippool.storage.late_packed import tag_in, union
 from clippool.storage.witness import checked_rows, sound_rows
 
-FORMAT = 2
+FORMAT = 3  # reports may have draws and packed `uri`s, which a reader of format 2 would drop
+HEADER_FORMAT = 2
 BLOCK_DIGESTS = 400  # a block takes one page
 APPLICATION_ID = int.from_bytes(b"clip")
 _PLACE = struct.Struct("<QB")  # a row's number, and a column's
@@ -207,7 +208,7 @@ def _header(path: Source, db: sqlite3.Connection) -> Header | None:
         raise Invalid(f"{path} is not a clippool backup")
     if version > FORMAT:
         raise Invalid(f"{path} is in format {version}, which needs a later release of clippool")
-    if version < FORMAT:
+    if version < HEADER_FORMAT:
         return None
     [stored] = db.execute("SELECT CAST(value AS BLOB) FROM header").fetchone() or [None]
     if not (header := either_copy(stored or b"")):

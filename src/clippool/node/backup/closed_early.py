@@ -19,35 +19,67 @@ from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.late import stamps_of
 from clippool.protocol.reports.late_failures import failure_row
 from clippool.protocol.reports.reruns import have_failed
-from clippool.protocol.reports.singles import are_complete, seen_of
+from clippool.protocol.reports.singles import are_complete, seen_of, shards_of_cells
 from clippool.protocol.reports.uncounted import uncounted
-from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, Reports
+from clippool.protocol.reports.values import CONFLICTING, NO_REPORTS, Closed, Entry, Reports
 from clippool.server.open_jobs import ADD_LATE_FORMAT, AddLate
 from clippool.server.supervised import Export, Listing, ListJobs
-from clippool.storage.encoding import PackedJob, pack_reports, unpack_closed, unpack_reports
+from clippool.storage.encoding import CheckedJob, PackedJob, pack_reports, unpack_closed, unpack_reports
+from clippool.storage.index import Keys, row_hashes
 
 
-async def add_late(operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]) -> bool | None:
-    """Whether a quorum now has all of it. None if the cluster has no result of the job that lacks any."""
-    if not (now.map.accept_loss_before or any(one.replica == KEPT for one in pieces)):
+def covers(result: CheckedJob, entry: Entry, pieces: list[Piece]) -> bool:
+    """Whether it has every score, redo, failure and lost draw of these pieces that can still matter."""
+    closed, layout = result.closed, Layout.of(entry.spec)
+    if closed.is_deleted or (not result.packed.counted and closed.digest != NO_REPORTS):
+        return closed.is_deleted
+    counted, late = (unpack_reports(one) if one else Reports() for one in result.packed[1:])
+    held = np.concatenate([_hashes(counted), _hashes(late)])
+    cells = np.concatenate([counted.array["shard"], late.array["shard"]])
+    are_whole = are_complete(layout, seen_of(layout, counted.array["shard"]))
+    for own in histories.split(entry, pieces):
+        if (shared := _shared_redos(own, closed))[0] < shared[1]:
+            return False
+        for some in _late_in(entry, own, closed, counted, shared[0]):
+            lacked = some.array["shard"][~np.isin(_hashes(some), held)]
+            # A list of lost draws gives way to a longer one, and to its rollout's score.
+            are_open = ~np.isin(lacked, cells) & ~are_whole[shards_of_cells(layout, lacked)]
+            if ((lacked < layout.losses_from) | are_open).any():
+                return False
+    return bool(are_whole[_unknown_failures(entry, pieces, closed, counted, adds_reports=False)].all())
+
+
+def _hashes(reports: Reports) -> Keys:
+    """Of its rows, less what a redo or a rival report changes in one."""
+    rows = reports.array.copy()
+    rows["generation"] = 0
+    rows["attempt"] &= CONFLICTING - 1
+    return row_hashes(rows)
+
+
+def _shared_redos(pieces: list[Piece], closed: Closed) -> tuple[int, int]:
+    """How many of one history's redos the result has too, and how many that history has."""
+    requests = [one.request for one in interrupted.redos_in(pieces) if one.request]
+    pairs = zip(requests, closed.redo_requests, strict=False)
+    return len(list(takewhile(lambda pair: pair[0] == pair[1], pairs))), len(requests)
+
+
+async def add_late(
+    operator: Operator, now: Reach, entry: Entry, pieces: list[Piece], job: PackedJob
+) -> bool | None:
+    """Whether a quorum now has all of it. None if `job`, which is its result in the cluster, lacks none."""
+    holders, closed = now.holders_of(key := key_of(entry.id)), unpack_closed(job.closed)
+    if closed.is_deleted or (not job.counted and closed.digest != NO_REPORTS):  # or its reports have expired
         return None
-    holders = now.holders_of(key := key_of(entry.id))
-    job, answered = await _export(operator, holders, key)
-    if not (job and job.counted) and answered < now.map.placement_of(key).quorum:
-        return False
-    if not job or (closed := unpack_closed(job.closed)).nonce != entry.nonce or closed.is_deleted:
-        return None
-    if not job.counted and closed.digest != NO_REPORTS:  # they have expired
+    if all(one.replica != KEPT for one in pieces) and covers(CheckedJob(closed, job), entry, pieces):
         return None
     if interrupted.lacks_a_redo(pieces):
         return False
     counted = unpack_reports(job.counted) if job.counted else Reports()
     late, has_every_redo = list[Reports](), True
     for own in histories.split(entry, pieces):
-        requests = [one.request for one in interrupted.redos_in(own) if one.request]
-        pairs = zip(requests, closed.redo_requests, strict=False)
-        shared = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
-        has_every_redo &= shared == len(requests)
+        shared, saved = _shared_redos(own, closed)
+        has_every_redo &= shared == saved
         late += [some for some in _late_in(entry, own, closed, counted, shared) if some.rows]
     if failed := _unknown_failures(entry, pieces, closed, counted, adds_reports=bool(late)):
         rows = (failure_row(0, entry.spec, shard) for shard in failed)  # 0 is the anonymous worker
@@ -79,7 +111,7 @@ def _unknown_failures(
     return np.flatnonzero(failed & ~have_failed(closed.failed or b"", layout.shards)).tolist()
 
 
-async def _export(
+async def export(
     operator: Operator, holders: list[tuple[Node, int]], key: int
 ) -> tuple[PackedJob | None, int]:
     """With its counted reports, if any holder has those, and how many answered."""

@@ -92,6 +92,7 @@ class Summary(msgspec.Struct, dict=True):
     topped_up: list[str] = []  # in a restore: open in the cluster, which now has the backup's reports of them
     # In a restore: they closed on old disks. The backup's other reports of them are now late ones.
     closed_early: list[str] = []
+    renamed: dict[str, str] = {}  # in a restore: jobs whose ids were taken, with the old id by the new
     whole_at: str | None = None  # a continuous backup has all that was confirmed by then
     shares_off: int = (
         0  # in a restore: jobs whose shares wait for their owners or an operator to confirm them
@@ -508,10 +509,12 @@ async def load(
     digests: list[Rows],
     summary: Summary,
     vouched: Set[JobPlace] | None = None,
+    displaced: list[CheckedJob] | None = None,
 ) -> None:
     """Restore the jobs, which a thread reads, and then the `digests` of the late reports that they lack.
 
     New jobs' shares are left off, unless `vouched` is given. Those of its jobs are then turned on.
+    If there is a `displaced`, it gets the jobs whose ids are taken, and `summary` does not name them.
     """
     holds_shares = vouched is None
     known_format = (await _cluster(operator))[1].known_format
@@ -525,6 +528,13 @@ async def load(
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
 
+    async def load_page(page: list[CheckedJob]) -> None:
+        refused = await _load_page(operator, page, silent, summary, holds_shares)
+        if displaced is None:
+            summary.conflicting += [one.closed.summary.id for one in refused]
+        else:
+            displaced.extend(refused)
+
     async def work() -> None:
         while True:
             async with turn:
@@ -532,7 +542,7 @@ async def load(
                     return
             settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
             additions.extend(filter(_is_addition, page))
-            await _load_page(operator, list(filterfalse(_is_addition, page)), silent, summary, holds_shares)
+            await load_page(list(filterfalse(_is_addition, page)))
             if vouched:
                 places = vouched & {(one.closed.accepted_ms, one.closed.key) for one in page}
                 await amend_all(operator.ledger, dict.fromkeys(places, Amendment.confirmed))
@@ -544,7 +554,7 @@ async def load(
         for lane in lanes:
             lane.cancel()
     for page in _pages(iter(additions), summary):
-        await _load_page(operator, page, silent, summary, holds_shares)
+        await load_page(page)
     debts = np.concatenate([table_of([]), *digests])
     debts = debts[~np.isin(debts["key"], np.array(settled, np.uint64))]
     for at in range(0, len(debts), PAGE_DEBTS):
@@ -589,14 +599,14 @@ def _is_addition(saved: CheckedJob) -> bool:
 
 async def _load_page(
     operator: Operator, page: list[CheckedJob], silent: set[str], summary: Summary, holds_shares: bool
-) -> None:
-    """Each job goes to its first replica, which decides it without passing it on."""
+) -> list[CheckedJob]:
+    """Each job goes to its first replica, which decides it. Returns those whose ids another job has."""
 
     async def send(names: tuple[str, ...], jobs: list[CheckedJob]) -> list[Outcome]:
         replicas = {name: homes[name] for name in names if name in homes}
         return await _restore_to(operator, replicas, majority(len(names)), jobs, silent, holds_shares)
 
-    homes, partition_map = await _cluster(operator)
+    (homes, partition_map), refused = await _cluster(operator), list[CheckedJob]()
     while page:
         groups = _by_replicas(page, partition_map, summary)
         outcomes = await asyncio.gather(*map(send, groups, groups.values()))
@@ -604,10 +614,13 @@ async def _load_page(
         is_unmoved = partition_map == sent_by
         for (names, jobs), some in zip(groups.items(), outcomes, strict=True):
             for saved, outcome in zip(jobs, some, strict=True):
-                if is_unmoved or _replicas_of(saved, partition_map) == names:
+                if not is_unmoved and _replicas_of(saved, partition_map) != names:
+                    page.append(saved)  # what went straight into archives may have gone to ones that had left
+                elif outcome == "conflicts":
+                    refused.append(saved)
+                else:
                     _count(operator, saved, outcome, summary)
-                else:  # what went straight into archives may have gone to replicas that had left
-                    page.append(saved)
+    return refused
 
 
 async def _send_debts(operator: Operator, debts: list[Debt], silent: set[str]) -> None:
@@ -647,9 +660,6 @@ def _by_replicas(
 
 
 def _count(operator: Operator, saved: CheckedJob, outcome: Outcome, summary: Summary) -> None:
-    if outcome == "conflicts":
-        summary.conflicting.append(saved.closed.summary.id)
-        return
     summary.jobs += not _is_addition(saved)
     if (saved.lacks_late or outcome == "lacks") and not _has_expired(operator, saved.closed):
         summary.without_late.append(summary.name(saved.closed))

@@ -6,7 +6,7 @@ start in the scheduler's checkpoints, so a series does not hold those.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
@@ -19,9 +19,8 @@ from clippool.model.note import Note
 from clippool.model.provenance import LostDraw, Provenance, source_key
 from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
 from clippool.model.spec import Spec
-from clippool.node.backup import histories, packs
+from clippool.node.backup import histories
 from clippool.node.backup.packs import KEPT, Piece, Standing
-from clippool.node.backup.series import OPEN, Series, path_of
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.outcome import Sealed, conclude
@@ -41,29 +40,6 @@ from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Report
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports
 
 
-def read_pieces(series: Series, left_out: list[Entry] | None = None) -> tuple[dict[int, list[Piece]], int]:
-    """By key, and how many were damaged.
-
-    Of two jobs that had one id, it keeps the later. The other is added to `left_out` if it has reports.
-    """
-    found, damaged = dict[int, list[Piece]](), 0
-    for name, data in series.each(OPEN):
-        for piece in packs.unpack(data):
-            if piece:
-                found.setdefault(piece.key, []).append(piece)
-            else:
-                damaged += 1
-                series.lost.add(path_of(OPEN, name))
-    for pieces in found.values():
-        pieces.sort(key=lambda one: one.at_ms)
-        nonce = (entry_in(pieces) or pieces[-1]).nonce
-        others = {one.nonce for one in pieces if one.kind == "reports"} - {nonce}
-        if left_out is not None and (other := entry_in([one for one in pieces if one.nonce in others])):
-            left_out.append(other)
-        pieces[:] = [one for one in pieces if one.nonce == nonce]
-    return found, damaged
-
-
 def entry_in(pieces: list[Piece]) -> Entry | None:
     entries = (msgspec.msgpack.decode(one.value, type=Entry) for one in pieces if one.kind == "entry")
     return max(entries, key=lambda one: one.accepted_ms, default=None)
@@ -79,9 +55,12 @@ def redos_in(pieces: list[Piece]) -> list[RedoDecision]:
     return max((redos for redos, _ in standings_in(pieces)), key=len, default=[])
 
 
-def may_have_run(entry: Entry, pieces: list[Piece]) -> list[int]:
-    """The shards that the series did not have in full when the cluster lost its disks."""
-    lost_at_ms = min((one.at_ms for one in pieces if one.replica == KEPT), default=math.inf)
+def may_have_run(entry: Entry, pieces: list[Piece], forgotten_ms: float = math.inf) -> list[int]:
+    """The shards that the series did not have in full when the cluster lost its disks.
+
+    If no operator said when that was, it was after `forgotten_ms`, when the last forgotten score was saved.
+    """
+    lost_at_ms = min((one.at_ms for one in pieces if one.replica == KEPT), default=forgotten_ms + 1)
     before = [one for one in pieces if one.at_ms < lost_at_ms or one.kind == "entry"]
     state = State(lambda key: None)
     return (~_merged(state, entry, before).table.are_complete()).nonzero()[0].tolist()
@@ -105,9 +84,9 @@ def lacks_a_redo(pieces: list[Piece]) -> bool:
     return any(one.redos > found for one in pieces)
 
 
-def close_all(jobs: dict[int, list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
+def close_all(jobs: Iterable[list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
     state = State(lambda key: None)
-    for pieces in jobs.values():
+    for pieces in jobs:
         if not (entry := entry_in(pieces)):
             continue
         job = _merged(state, entry, pieces)

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
+from clippool.node.backup.series import OPEN, Series, path_of
 from clippool.protocol.reports.late import stamps_of
 from clippool.protocol.reports.names import names_of
 from clippool.protocol.reports.values import RedoDecision, Reports
@@ -18,12 +19,13 @@ PACK_BYTES = 8 * 2**20
 # Without a redo, the reports that it made void would count. So redos have a second copy in packs of their
 # own, as the standing of a replica by this name.
 SPARE = "spare"
-# A job with a standing by this name was in the series when an operator accepted a loss of disks. Its result
-# may lack some of its pieces, so they stay.
+# A job with a standing by this name was open when an operator accepted a loss of disks, or has pieces that
+# no result covers. Those stay until they expire.
 KEPT = "kept"
 _START = re.compile(rb"(?=(\xc4.|\xc5..|\xc6....)\x97)", re.DOTALL)  # in msgpack: a length, then seven fields
 
 Standing = tuple[list[RedoDecision], Note]
+Identity = tuple[int, int]  # of a job: its key and nonce, since a forgotten job's id may be used again
 
 
 class Piece(NamedTuple):
@@ -56,6 +58,21 @@ def unpack(data: bytes) -> list[Piece | None]:
     except msgspec.DecodeError:
         sound = [None, *_salvaged(data)]
     return [msgspec.msgpack.decode(one, type=Piece) if one else None for one in sound]
+
+
+def read_all(series: Series) -> tuple[dict[Identity, list[Piece]], int]:
+    """Each job's pieces from the oldest on, and how many were damaged."""
+    found, damaged = dict[Identity, list[Piece]](), 0
+    for name, data in series.each(OPEN):
+        for piece in unpack(data):
+            if piece:
+                found.setdefault(piece[:2], []).append(piece)
+            else:
+                damaged += 1
+                series.lost.add(path_of(OPEN, name))
+    for pieces in found.values():
+        pieces.sort(key=lambda one: one.at_ms)
+    return found, damaged
 
 
 def _salvaged(data: bytes) -> Iterator[bytes]:

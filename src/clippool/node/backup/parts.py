@@ -8,7 +8,7 @@ known without reading any part. A job may be in several parts, of which only one
 import time
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -135,10 +135,11 @@ def read(
     already given. They come last, with empty bytes for the counted reports.
     """
     given = array("Q")  # the jobs whose counted reports were found
-    keys = np.concatenate([no_marks()["key"], *(np.unique(one["key"]) for one in marks.values())])
+    keys = np.concatenate([no_marks()["key"], *map(_keys_of_results, marks.values())])
     keys, copies = np.unique(keys, return_counts=True)
     to_come = Counter(dict(zip(keys[copies > 1].tolist(), copies[copies > 1].tolist(), strict=True)))
-    held: dict[int, dict[int, CheckedJob]] = {}  # by key and nonce, since a lost job's id may be used again
+    # By key, and then by nonce and time. After a loss an id may be used again, or a job may close again.
+    held: dict[int, dict[tuple[int, int], CheckedJob]] = {}
     for name, data in parts:
         for job in _jobs_in(InMemory(name, data), digests):
             if job and job.packed.counted:
@@ -146,8 +147,8 @@ def read(
             if not job or ((key := key_of(job.closed.summary.id)) not in to_come and not _has_only_late(job)):
                 yield job
                 continue
-            earlier = held.setdefault(key, {}).get(job.closed.nonce)
-            held[key][job.closed.nonce] = _merged(earlier, job) if earlier else job
+            earlier = held.setdefault(key, {}).get(result := (job.closed.nonce, job.closed.closed_ms))
+            held[key][result] = _merged(earlier, job) if earlier else job
             to_come[key] -= 1
             if to_come[key] <= 0 and not any(map(_has_only_late, held[key].values())):
                 yield from held.pop(key).values()
@@ -156,6 +157,28 @@ def read(
     for job, is_given in zip(rest, are_given, strict=True):
         is_addition = is_given and _has_only_late(job)
         yield job._replace(packed=job.packed._replace(counted=b"")) if is_addition else job
+
+
+def _keys_of_results(marks: Rows) -> Keys:
+    """A key comes once for each of its results."""
+    firsts = np.unique(marks["key"] ^ mixed(marks["closed_ms"]), return_index=True)[1]
+    keys: Keys = marks["key"].take(firsts)
+    return keys
+
+
+def shared_keys(marks: Iterable[Rows]) -> set[int]:
+    """Those with more than one result."""
+    keys, counts = np.unique(_keys_of_results(np.concatenate([no_marks(), *marks])), return_counts=True)
+    return set(keys[counts > 1].tolist())
+
+
+def results_of(series: Series, keys: Set[int], since_ms: int) -> Iterator[CheckedJob]:
+    """At least those that closed since then, and can be read."""
+    lists = read_marks(series, (name for name in series.sizes(CLOSED) if number_of(name) >= since_ms))
+    wanted = np.fromiter(keys, np.uint64, len(keys))
+    lists = {name: marks for name, marks in lists.items() if np.isin(marks["key"], wanted).any()}
+    found = read(((name, series.get(CLOSED, name)) for name in lists), lists, [])
+    return (job for job in found if job and job.closed.key in keys)
 
 
 def _identity(job: CheckedJob) -> int:
@@ -169,8 +192,8 @@ def _has_only_late(job: CheckedJob) -> bool:
 def _merged(one: CheckedJob, other: CheckedJob) -> CheckedJob:
     if one.closed.is_deleted or other.closed.is_deleted:
         return one if one.closed.is_deleted else other
-    if one.closed.body != other.closed.body:  # it closed again after `accept-loss`, and the first stands
-        return min(one, other, key=lambda job: job.closed.closed_ms)
+    if one.closed.body != other.closed.body:  # it closed twice, by clocks that gave the same millisecond
+        return one
     late = union(one.packed.late, other.packed.late)
     packed = one.packed._replace(counted=one.packed.counted or other.packed.counted, late=late)
     lacked = sorted({tag for job in (one, other) if job.lacks_late for tag in job.late_tags})

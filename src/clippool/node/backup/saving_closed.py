@@ -56,7 +56,6 @@ class ClosedSaver:
         self._series, self._operator, self._every_s = series, operator, every_s
         self.damaged_parts: set[str] = set()
         self.amended = Amendments()
-        self.new_results: set[int] = set()  # the jobs that it was first to save, until its user clears them
         self._clean: dict[str, int] = {}  # by part: it has none of the first so many deleted jobs
         self._forget()
 
@@ -81,10 +80,11 @@ class ClosedSaver:
         interrupted = set(asked[self._marks.has(parts.interruptions_of(asked))].tolist())
         return set(asked[self._keys.has(asked)].tolist()) - (interrupted - self.amended.deleted.keys())
 
-    def closed_since(self, at_ms: int) -> set[int]:
-        """Of the jobs that the series has. It reads every list of marks."""
-        lists = parts.all_marks(self._series).values()
-        return {key for marks in lists for key in marks["key"][marks["closed_ms"] >= at_ms].tolist()}
+    def have_whole_results(self, keys: set[int]) -> set[int]:
+        """Also less the jobs whose results or counted reports it has yet to save."""
+        lacking = self._unsaved["key"][~self._lack_only_late(self._unsaved)]
+        asked = np.fromiter(self.have_results(keys), np.uint64)
+        return set(asked[~np.isin(asked, lacking)].tolist())
 
     def troubled_ids(self) -> list[str]:
         ids = {f"key {key:016x}" for key in self.troubled.keys() - self._summaries.keys()}
@@ -188,7 +188,6 @@ class ClosedSaver:
         marks = np.append(marks, interruptions)
         if len(marks):
             self._parts.add(await asyncio.to_thread(parts.add, self._series, data, marks, writer.has_reports))
-        self.new_results.update(marks["key"][~self._keys.has(marks["key"])].tolist())
         self._note_saved(marks)
         self._unsaved = self._unsaved[~np.isin(self._unsaved["key"], keys[is_gone])]
         self._summaries |= dict.fromkeys(ids, copied.summary)

@@ -1,7 +1,7 @@
 """Keeps a series' packs up to date with the cluster's open jobs.
 
 A quorum of replicas has every saved report between them, so a quorum is asked. A row that both send is stored
-once. A job's pieces stay until its result is in the series, unless they are `KEPT`.
+once. A job's pieces stay until `retiring` finds them needless.
 
 What counts as saved follows from the packs that the series has now. So a new writer goes on from them, and a
 piece that is lost, or that another writer has dropped, is saved again.
@@ -10,7 +10,7 @@ piece that is lost, or that another writer has dropped, is saved again.
 import asyncio
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterator, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -22,7 +22,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.node.backup import packs
 from clippool.node.backup.histories import mark_of, marks_of
-from clippool.node.backup.packs import KEPT, PACK_BYTES, SPARE, Piece, Standing
+from clippool.node.backup.packs import KEPT, PACK_BYTES, SPARE, Identity, Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
 from clippool.node.link import Link
@@ -43,6 +43,10 @@ TIDIED_BYTES = 4 * PACK_BYTES  # read in one step
 HaveResults = Callable[[set[int]], set[int]]
 
 
+class _Accepted(msgspec.Struct):
+    accepted_ms: int
+
+
 class _Head(NamedTuple):
     """What is remembered of a piece."""
 
@@ -51,6 +55,7 @@ class _Head(NamedTuple):
     digest: int
     lasting: Note | None  # of a standing: the facts that every later one has too
     history: frozenset[str]  # likewise, the marks of its redos
+    accepted_ms: int | None  # of an entry
 
     @staticmethod
     def of(piece: Piece) -> "_Head":
@@ -60,7 +65,10 @@ class _Head(NamedTuple):
             history = marks_of(redos)
             lasting = Note(cancelled=note.cancelled, failed=note.failed, deadline_s=note.deadline_s)
         digest = hash((piece.key, piece.nonce, sender, piece.value))
-        return _Head(piece._replace(value=b""), len(piece.value), digest, lasting, history)
+        at_ms = (
+            msgspec.msgpack.decode(piece.value, type=_Accepted).accepted_ms if piece.kind == "entry" else None
+        )
+        return _Head(piece._replace(value=b""), len(piece.value), digest, lasting, history, at_ms)
 
     def follows(self, earlier: "_Head") -> bool:
         """False if the replica has forgotten something since that standing, as on an old disk."""
@@ -103,13 +111,15 @@ class OpenSaver:
     def __init__(self, series: Series, link: Link) -> None:
         self._series, self._link = series, link
         self._jobs: dict[int, _Job] = {}
-        self._rows = defaultdict[tuple[int, int], _Rows](_Rows)  # by key and nonce
+        self._rows = defaultdict[Identity, _Rows](_Rows)
         self._packs: dict[str, list[_Head]] = {}
-        self._before: dict[tuple[int, int], list[_Head]] = {}  # entries and standings, as this round began
+        self._before: dict[Identity, list[_Head]] = {}  # entries and standings, as this round began
         self._unsaved: list[Piece] = []
         self._damaged: set[str] = set()
         self._listed: set[int] = set()  # the jobs that were open in the last round
         self.has_waiting = False  # whether `save` left any job for the next round
+        # The jobs that their results will cover, unless a disk goes back in time. Its user clears them.
+        self.covered: set[Identity] = set()
 
     @property
     def names(self) -> Set[str]:
@@ -132,27 +142,59 @@ class OpenSaver:
         for head in self._heads():
             if head.piece.kind != "reports":
                 self._before.setdefault(head.piece[:2], []).append(head)
+        had = {head.piece.key for head in self._heads()} | have_results(keys)
         while wanted := self._wanted(reach):
             for name, some in wanted.items():
                 await self._copy_from(reach, name, some, at_ms)
         await self._flush()
+        self.covered.update((key, job.nonce or 0) for key, job in self._jobs.items() if key not in had)
 
-    async def keep_all(self, at_ms: int, have_ended: HaveResults) -> None:
-        """Mark each job as `KEPT`, but for the remains of those that had ended. Call it after `save`."""
-        blank, jobs = msgspec.msgpack.encode(([], Note())), {head.piece[:2] for head in self._heads()}
-        jobs -= {head.piece[:2] for head in self._heads() if head.piece.replica == KEPT}
-        ended = have_ended({key for key, _ in jobs})
-        self._unsaved += [
-            Piece(*job, "standing", KEPT, 0, at_ms, blank) for job in sorted(jobs) if job[0] not in ended
-        ]
-        await self._flush()
+    def keep_all(self, at_ms: int, have_results: HaveResults) -> None:
+        """Keep each job that has no result. The marks' time says when the cluster lost its disks."""
+        jobs = {head.piece[:2] for head in self._heads()} - self.kept().keys()
+        closed = have_results({key for key, _ in jobs})
+        self.keep((job for job in jobs if job[0] not in closed), at_ms)
 
-    def kept_since(self, at_ms: float) -> set[int]:
-        """The `KEPT` jobs that have changed since then."""
-        pieces = [head.piece for head in self._heads()]
-        return {one.key for one in pieces if one.replica == KEPT} & {
-            one.key for one in pieces if one.at_ms >= at_ms
+    def keep(self, jobs: Iterable[Identity], at_ms: int = 0) -> None:
+        """Mark them as `KEPT`, by default just after their last pieces."""
+        blank, last_ms = msgspec.msgpack.encode(([], Note())), self._changed_ms()
+        self._add(
+            [Piece(*job, "standing", KEPT, 0, at_ms or last_ms[job] + 1, blank) for job in sorted(jobs)]
+        )
+
+    def kept(self) -> dict[Identity, int]:
+        """The `KEPT` jobs, and when each last changed."""
+        last_ms = self._changed_ms()
+        return {
+            head.piece[:2]: last_ms[head.piece[:2]] for head in self._heads() if head.piece.replica == KEPT
         }
+
+    def ended(self) -> dict[Identity, int | None]:
+        """The jobs that have pieces and are not open, with when each was accepted if its entry is left."""
+        jobs = dict.fromkeys((head.piece[:2] for head in self._heads()), None) | {
+            head.piece[:2]: head.accepted_ms for head in self._heads() if head.piece.kind == "entry"
+        }
+        return {job: accepted_ms for job, accepted_ms in jobs.items() if not self._is_open(*job)}
+
+    def some_pieces(self, jobs: Container[Identity]) -> dict[Identity, list[Piece]]:
+        """All those of as many of these jobs as one step may hold."""
+        sizes = Counter[Identity]()
+        for head in self._heads():
+            if head.piece[:2] in jobs:
+                sizes[head.piece[:2]] += head.size
+        count = int(np.cumsum(list(sizes.values())).searchsorted(TIDIED_BYTES)) + 1
+        found: dict[Identity, list[Piece]] = {job: [] for job in list(sizes)[:count]}
+        for name, heads in list(self._packs.items()):
+            for piece in self._read(name) if any(head.piece[:2] in found for head in heads) else ():
+                found.get(piece[:2], []).append(piece)
+        return {job: sorted(pieces, key=lambda one: one.at_ms) for job, pieces in found.items() if pieces}
+
+    def _is_open(self, key: int, nonce: int) -> bool:
+        return key in self._listed and (key not in self._jobs or self._jobs[key].nonce in (None, nonce))
+
+    def _changed_ms(self) -> dict[Identity, int]:
+        heads = sorted(self._heads(), key=lambda head: head.piece.at_ms)
+        return {head.piece[:2]: head.piece.at_ms for head in heads}
 
     def _heads(self) -> Iterator[_Head]:
         return (head for heads in self._packs.values() for head in heads)
@@ -164,6 +206,7 @@ class OpenSaver:
             with suppress(FileNotFoundError):  # another writer has merged it
                 self._packs[name] = list(map(_Head.of, pieces := self._read(name)))
                 for piece in pieces:
+                    self.covered.discard(piece[:2])
                     if piece.kind == "reports":
                         self._rows[piece[:2]].take_new(unpack_reports(piece.value))
         self._miss([head for name in self._packs.keys() - sizes for head in self._packs.pop(name)])
@@ -281,7 +324,11 @@ class OpenSaver:
         self._read(name)
 
     def tidy(
-        self, have_results: HaveResults, lost_before_ms: float, deleted: Container[int] = (), for_s: float = 0
+        self,
+        find_needless: Callable[[], Set[Identity]],
+        lost_before_ms: float,
+        deleted: Set[Identity] = frozenset(),
+        for_s: float = 0,
     ) -> None:
         """Delete the packs that nothing needs, and rewrite some that are small or mostly needless.
 
@@ -289,12 +336,14 @@ class OpenSaver:
         its pieces stay until `lost_before_ms`.
         """
         until, sizes = time.monotonic() + for_s, self._read_packs()
-        is_needed = self._needs(have_results, lost_before_ms)
+        is_needed = self._needs(find_needless() | deleted, lost_before_ms)
         needless, urgent, stale, small = list[str](), list[str](), list[str](), list[str]()
         for name, heads in sorted(self._packs.items()):
+            if name not in sizes:  # `find_needless` has just added it
+                continue
             if not (needed := sum(head.size for head in heads if is_needed(head))):
                 needless.append(name)
-            elif any(head.piece.key in deleted and not is_needed(head) for head in heads):
+            elif any(head.piece[:2] in deleted for head in heads):
                 urgent.append(name)
             elif name in self._damaged or 2 * needed < sum(head.size for head in heads):
                 stale.append(name)
@@ -310,19 +359,17 @@ class OpenSaver:
                 if time.monotonic() > until or set(urgent).isdisjoint(due):
                     break
 
-    def _needs(self, have_results: HaveResults, lost_before_ms: float) -> Callable[[_Head], bool]:
-        heads = list(self._heads())
-        gone = {head.piece.key for head in heads} - self._jobs.keys() - self._listed
-        done = have_results(gone) | gone - {
-            one.piece.key for one in heads if one.piece.at_ms >= lost_before_ms
-        }
-        for job in self._rows.keys() - {head.piece[:2] for head in heads if head.piece.key not in done}:
+    def _needs(self, needless: Set[Identity], lost_before_ms: float) -> Callable[[_Head], bool]:
+        heads, last_ms = list(self._heads()), self._changed_ms()
+        done = {job for job in self.ended() if job in needless or last_ms[job] < lost_before_ms}
+        for job in self._rows.keys() - (last_ms.keys() - done):
             del self._rows[job]
+        self.covered.intersection_update(last_ms)
         outdated = {one for job in self._jobs.values() for some in job.outdated.values() for one in some}
         standings = {(head.digest, head.piece.at_ms) for head in heads if head.lasting} - outdated
         latest = dict(sorted(standings))  # of those that are alike
         return lambda one: (
-            one.piece.key not in done and (not one.lasting or latest.get(one.digest) == one.piece.at_ms)
+            one.piece[:2] not in done and (not one.lasting or latest.get(one.digest) == one.piece.at_ms)
         )
 
     def _replace(self, names: list[str], pieces: list[Piece]) -> None:

@@ -24,9 +24,9 @@ from clippool.node.backup.stores import Store
 from clippool.protocol.job.outcome import iso_time
 from clippool.storage.folder import either_copy, twice
 
-FORMAT = 1
+FORMAT = 2  # reports may have draws and packed `uri`s, which a reader of format 1 would drop
 CLOSED, MARKS, OPEN, LEDGER, ROUNDS = FOLDERS = "closed", "marks", "open", "ledger", "rounds"
-_END = f".v{FORMAT}"
+_END = ".v1"  # of objects, in either format
 RETRIES_S = 0.1, 0.3, 1, 2, 4  # the pauses before an object that should be there is asked for again
 
 T = TypeVar("T")
@@ -57,9 +57,13 @@ class Series:
             name, _, version = path.rpartition("/")[2].rpartition(".v")
             if version.isdigit() and int(version) > FORMAT:
                 raise Invalid(f"{self.location} is in format {version}, which needs a later release")
-            if version.isdigit():
+            if path.endswith(_END):
                 found[name] = size
         return found
+
+    def declare_format(self) -> None:
+        """Call it before writing. Every reader first lists the rounds, and an earlier release then stops."""
+        self._store.put(f"{self._prefix}{ROUNDS}/format.v{FORMAT}", b"")
 
     def add(self, folder: str, number: int, data: bytes, flag: str = "") -> str:
         """Returns the new object's name, which starts with the number and ends with the flag."""

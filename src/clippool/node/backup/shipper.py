@@ -23,6 +23,7 @@ from clippool.node.admin.operations import Operator, operate
 from clippool.node.backup import backup_ledger, copying
 from clippool.node.backup.keeper import Order, Progress
 from clippool.node.backup.reach import Reach, about_short, reach
+from clippool.node.backup.retiring import Retirer
 from clippool.node.backup.saving_closed import ClosedSaver
 from clippool.node.backup.saving_ledger import LedgerSaver
 from clippool.node.backup.saving_open import OpenSaver
@@ -54,6 +55,7 @@ class Shipper:
         self._reach: Reach | None = None
         self._open = OpenSaver(series, operator.link)
         self._closed = ClosedSaver(series, operator, self._every_s)
+        self._retirer = Retirer(series, self._open, self._closed)
         self._ledger = LedgerSaver(series, self._closed.amended)
         self._last = series.last_round()
         self._accepted_loss, self._given_up = self._last.accepted_loss, self._last.given_up
@@ -70,11 +72,11 @@ class Shipper:
         """
         began, before, caught_up_at = time.monotonic(), self._reach, self._caught_up_at
         began_ms = time.time_ns() // 10**6
-        recent, self._closed.new_results = self._closed.new_results, set()
         now = await reach(self._operator.link, self._nodes, before.map if before else None, with_jobs=True)
         at_ms = max(now.no_later(began_ms), self._last.at_ms + 1)  # the last writer's clock may be ahead
         self._reach, self._nodes = now, now.nodes
         self._operator.ledger.set_nodes(now.nodes)
+        self._retirer.note_survey(now)
         if before and before.short() - now.short():
             self._closed.retry_now()
         lacks = [] if (has_ledger := await self._save_ledger()) else [copying.WITHOUT_LEDGER]
@@ -84,9 +86,7 @@ class Shipper:
         await self._open.save(now, at_ms, self._closed.have_results, may_wait=caught_up_at is not None)
         has_new_loss = now.map.accept_loss_before not in (0, self._accepted_loss)
         if has_new_loss or set(now.map.given_up).difference(self._given_up):
-            recent |= self._closed.new_results
-            recent |= await asyncio.to_thread(self._closed.closed_since, self._last.at_ms)  # by any writer
-            await self._open.keep_all(at_ms, lambda keys: self._closed.have_results(keys) - recent)
+            await asyncio.to_thread(self._open.keep_all, at_ms, self._closed.have_results)
         self._accepted_loss = now.map.accept_loss_before  # old disks can take it back, and then repeat it
         self._given_up = now.map.given_up
         if not (is_whole := await self._closed.save(now, may_wait=caught_up_at is not None)):
@@ -134,17 +134,10 @@ class Shipper:
         if self._reach and len(self._reach.short()) < PARTITIONS:
             keep_ms = self._operator.config.settings.tuning.keep_reports_s * 1000
             expired_ms = self._reach.no_later(time.time_ns() // 10**6) - keep_ms
-            lost_ms, deleted = expired_ms - limits.MAX_DEADLINE_S * 1000, self._closed.amended.deleted
-            self._open.tidy(partial(self._have_ended, expired_ms), lost_ms, deleted, self._every_s)
+            lost_ms, deleted = expired_ms - limits.MAX_DEADLINE_S * 1000, self._retirer.deleted()
+            self._open.tidy(partial(self._retirer.needless, expired_ms), lost_ms, deleted, self._every_s)
             self._closed.tidy(expired_ms)
         self._scrubber.step(time.monotonic())
-
-    def _have_ended(self, expired_ms: float, keys: set[int]) -> set[int]:
-        """The jobs whose pieces may go. Each waits a round, which shows if a loss was accepted meanwhile."""
-        if not (ended := self._closed.have_results(keys)):
-            return ended
-        waiting = self._closed.new_results | self._open.kept_since(expired_ms)
-        return ended - (waiting - self._closed.amended.deleted.keys())
 
 
 def _tell(progress: Progress) -> None:
@@ -164,7 +157,8 @@ async def _run(order: Order) -> None:
             name = await _series_name(operator)
         if not name:
             raise Unavailable("the ledger has no quorum")
-        shipper = Shipper(operator, Series(store, name, lambda size: _tell(Progress(sending=size))), order)
+        (series := Series(store, name, lambda size: _tell(Progress(sending=size)))).declare_format()
+        shipper = Shipper(operator, series, order)
         while True:
             next_at = time.monotonic() + order.backup.every_s
             _tell(await shipper.save())

@@ -7,6 +7,7 @@ import asyncio
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -24,15 +25,14 @@ from clippool.protocol.messages import Copy, encode
 from clippool.protocol.reports.reruns import FORGOTTEN_FORMAT, as_forgotten
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
-from clippool.server.open_jobs import MERGE_FORMAT, MergeOpen, shared_steps
+from clippool.server.open_jobs import MergeOpen, shared_steps
+from clippool.storage.encoding import unpack_reports
 
 REDO_TIMEOUT_S, POLL_S = 60, 0.1
 
 
 async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]) -> bool | None:
     """Whether a quorum now has all of it. None if the cluster has no such open job, or if that closes."""
-    if now.map.known_format < MERGE_FORMAT:
-        return None
     placement, holders = now.map.placement_of(key := key_of(entry.id)), now.holders_of(key)
     have_had, lack_it = list[tuple[Node, int]](), list[tuple[Node, int]]()
 
@@ -73,11 +73,13 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
         if workers := sorted(set(kept_out(saved[steps:])).difference(kept_out(latest[steps:]))):
             asked.append(RedoRequest(f"restored {histories.mark_of(saved)}", workers=workers))
     redos = max(saved[:steps], latest, key=len)
-    if entry.spec.task and await _adds_scores(operator, holders, entry, redos, reports):
+    if entry.spec.task and (new := await _new_scores(operator, holders, entry, redos, reports)):
         if now.map.known_format < FORGOTTEN_FORMAT:
             return False
         # They are of the draws that ended first, and the record of the others' starts is lost.
-        forgotten = as_forgotten(entry.spec, interrupted.may_have_run(entry, pieces))
+        rows = ((one.at_ms, unpack_reports(one.value)) for one in pieces if one.kind == "reports")
+        last_ms = max(at_ms for at_ms, some in rows if not new.isdisjoint(_scores_in(entry, some)))
+        forgotten = as_forgotten(entry.spec, interrupted.may_have_run(entry, pieces, last_ms))
         await merge(Copy(key, entry, [], Reports(), Note(failed=forgotten), 0))
     for copy in _copies(entry, standings, reports, saved[:steps], asked):
         give_up_at = time.monotonic() + REDO_TIMEOUT_S
@@ -90,19 +92,20 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     return None if not is_whole and has_closed else is_whole
 
 
-async def _adds_scores(
+def _scores_in(entry: Entry, some: Reports) -> set[tuple[int, bytes]]:
+    rows = some.array[some.array["shard"] < Layout.of(entry.spec).losses_from]
+    return {(int(row["shard"]), row["values"].tobytes()) for row in rows}
+
+
+async def _new_scores(
     operator: Operator,
     holders: list[tuple[Node, int]],
     entry: Entry,
     redos: list[RedoDecision],
     reports: list[Reports],
-) -> bool:
-    """Whether any of these scores outlasts the job's redos, and is on none of its replicas."""
-
-    def scores_in(some: Reports) -> set[tuple[int, bytes]]:
-        rows = some.array[some.array["shard"] < Layout.of(entry.spec).losses_from]
-        return {(int(row["shard"]), row["values"].tobytes()) for row in rows}
-
+) -> set[tuple[int, bytes]]:
+    """Those of these scores that outlast the job's redos, and are on none of its replicas."""
+    scores_in = partial(_scores_in, entry)
     new = set[tuple[int, bytes]]().union(*map(scores_in, histories.standing_reports(entry, redos, reports)))
     for node, index in holders:
         cursor: Cursor | None = Cursor(key_of(entry.id))
@@ -111,7 +114,7 @@ async def _adds_scores(
                 [change] = await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None])
                 new.difference_update(*map(scores_in, change.reports if change else ()))
                 cursor = change.cursor if change and change.cursor.start else None
-    return bool(new)
+    return new
 
 
 def _awaits_a_redo(copy: Copy, decided: list[RedoDecision]) -> bool:
