@@ -5,6 +5,7 @@ They say what it is doing even if it is frozen or dead, and writing them takes n
 
 import mmap
 import os
+import signal
 import tempfile
 
 HOLDER = 0  # the draw whose code the event loop is running, or 0
@@ -14,6 +15,8 @@ THREADS = 3  # that are running rollouts' code, beside the main one
 STRAYS = 4  # those of them whose rollouts have ended
 LEAVER = 5  # the draw that called `os._exit`
 SIZE_BYTES = 64
+# A regular expression keeps the interpreter's lock, but runs signal handlers. This one's gives it up.
+NUDGE_SIGNAL = signal.SIGURG
 THREAD_PREFIX = "draw "  # then its id, in the name that the system has for a rollout's thread
 
 

@@ -115,6 +115,8 @@ class _Child:
             name = next(iter(busy.values())) if len(busy) == 1 else ""
             number = name.removeprefix(board.THREAD_PREFIX)
             holder = int(number) if number.isdecimal() else 0
+        if self.process.pid in busy:
+            os.kill(self.process.pid, board.NUDGE_SIGNAL)
         return Stalled(holder, is_frozen, bool(busy))
 
     def kill(self) -> None:

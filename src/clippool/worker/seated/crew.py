@@ -240,7 +240,7 @@ class Crew:
     def _on_stall(self, process: Process, stall: Stalled, now: float) -> None:
         """A process enforces its own time limits, unless it is frozen."""
         if stall.holder in process.stuck:
-            self._kill(process, stall.holder)
+            self._kill(process)
         if not stall.is_frozen:
             return
         if now > process.frozen_seen_at + FROZEN_S:  # it has thawed since, or the worker stood still too
@@ -248,23 +248,25 @@ class Crew:
         process.frozen_seen_at, holder = now, stall.holder
         if stall.is_computing and len(process.running) == 1 and not process.stuck:
             [holder] = process.running
-        for id, draw in process.running.items():
-            limit_s, started_at = draw.grant.timeout_s, draw.started_at or 0
-            grace_s = max(cleanup_s_of(draw.brief), FROZEN_S)
-            if limit_s and now >= max(started_at + limit_s, process.frozen_at) + grace_s:
-                if id == holder and not draw.verdict:
-                    draw.verdict = Ended(id, now, _FAILED, cause=Cause.TIMEOUT, trace=overran(limit_s))
-                self._kill(process, holder)
+        timed = {id: draw for id, draw in process.running.items() if draw.grant.timeout_s}
+        due_at = {id: (draw.started_at or 0) + draw.grant.timeout_s for id, draw in timed.items()}
+        if any(
+            now >= max(due_at[id], process.frozen_at) + max(cleanup_s_of(draw.brief), FROZEN_S)
+            for id, draw in timed.items()
+        ):
+            if (draw := timed.get(holder)) and now >= due_at[holder] and not draw.verdict:
+                draw.verdict = Ended(holder, now, _FAILED, [], Cause.TIMEOUT, overran(draw.grant.timeout_s))
+            self._kill(process)
 
-    def _kill(self, process: Process, blamed: int = 0) -> None:
+    def _kill(self, process: Process) -> None:
         if not process.is_killed:
-            process.is_killed, process.blamed = True, blamed
+            process.is_killed = True
             self._kills.append(process)
 
     def _on_exit(self, process: Process, exit: Exited, now: float) -> None:
         error, culprit = _how_it_ended(exit.code), 0
         if process.is_killed:
-            error, culprit = "the task's process was killed, since it was blocked", process.blamed
+            error = "the task's process was killed, since it was blocked"
         elif not process.is_loaded:
             process.is_killed = True
             self._on_load(process, Loaded(error=f"cannot load the task: {error}"), now)
@@ -278,7 +280,7 @@ class Crew:
             self._has_crashed = True
             self._crashes.note_crash(job, now)
         for id, draw in process.running.items():
-            kind = _FAILED if id == culprit and not process.is_killed else _LOST
+            kind = _FAILED if id == culprit else _LOST
             trace = trace_of(error, "", output_of(draw.label, exit.output))
             self._end(draw, draw.verdict or Ended(id, now, kind, cause=Cause.CRASHED, trace=trace))
         for draw in process.waiting.values():

@@ -51,7 +51,6 @@ class Process:
         self.slots = 0
         self.spoilt = ""  # why it should retire
         self.frozen_at, self.frozen_seen_at = math.inf, -math.inf
-        self.blamed = 0  # the draw that it was killed for
         self._orders: Orders | None = None
         self._briefs: dict[int, Brief] = {}
 

@@ -27,7 +27,7 @@ from clippool.worker.seated.lanes import Kill, Spawn, Tell
 from clippool.worker.seated.messages import Ended, Event, Grant
 from clippool.worker.seated.uplink import Order, Uplink
 
-LINGER_S = 2.0  # for which a leaving worker waits for the receipts of ends that have no score
+LINGER_S = 2.0  # for which a leaving worker waits for an answer, and for the receipts of ends with no score
 
 _GRANT, _FORGET = int(Do.GRANT), int(Do.FORGET)
 
@@ -106,7 +106,7 @@ class WorkerMachine:
         """Start no more, and leave once what is running has been handed in."""
         self._crew.is_leaving, self.frames_at = True, now
         for uplink in self._uplinks.values():
-            uplink.urgent_at = now
+            uplink.urgent_at, uplink.is_answered = now, False
             for draw in uplink.seats.values():
                 self._crew.recall(draw, now)
                 self._hurry(uplink, draw)
@@ -223,4 +223,5 @@ class WorkerMachine:
             self._lingers_until = math.inf
             return False
         self._lingers_until = min(self._lingers_until, now + LINGER_S)
-        return not draws or now >= self._lingers_until
+        is_heard = not self._has_loaded or all(uplink.is_answered for uplink in self._uplinks.values())
+        return (is_heard and not draws) or now >= self._lingers_until

@@ -45,6 +45,7 @@ class Uplink:
         self.briefs: dict[int, Brief] = {}
         self.leader = self.session = 0
         self.refusal = ""
+        self.is_answered = False  # in this session, and since the worker began to drain
         self.beat_at = -math.inf
         self.urgent_at = math.inf  # when a frame must go, apart from the beat
         self._beat_s = FIRST_BEAT_S
@@ -54,7 +55,7 @@ class Uplink:
 
     def reset(self, now: float) -> None:
         """Frames or answers may have been lost."""
-        self.leader, self.urgent_at = 0, now
+        self.leader, self.urgent_at, self.is_answered = 0, now, False
 
     def read(self, answer: bytes, now: float) -> tuple[Iterator[Order], bytes] | None:
         """The orders of an answer that is to be obeyed, and their shards' names."""
@@ -74,7 +75,7 @@ class Uplink:
         if must_retell:
             self._begin_session(leader, now)
             return None
-        self._heard += 1
+        self._heard, self.is_answered = self._heard + 1, True
         while briefs_at < refusal_at:
             job, size = BRIEF.struct.unpack_from(answer, briefs_at)
             briefs_at += BRIEF.size + size
@@ -86,7 +87,7 @@ class Uplink:
         if leader != self.leader or self._heard:
             self.urgent_at = now
         self.leader, self.session = leader, self.session + 1
-        self._sent = self._heard = 0
+        self._sent, self._heard, self.is_answered = 0, 0, False
         self.untold = {seat: one for seat, one in self.seats.items() if one.end or one.started_at is not None}
 
     def forget(self, seat: int) -> Draw | None:

@@ -14,7 +14,7 @@ from collections.abc import Callable, Coroutine
 from time import monotonic
 from typing import Any
 
-from clippool.worker.seated.board import HELD_SINCE, HOLDER, THREAD_PREFIX, THREADS
+from clippool.worker.seated.board import HELD_SINCE, HOLDER, NUDGE_SIGNAL, THREAD_PREFIX, THREADS
 from clippool.worker.seated.child.calls import THREAD_NAME, Calls
 from clippool.worker.seated.child.loop import SharedLoop, Task
 from clippool.worker.seated.child.run import CURRENT, Run
@@ -41,6 +41,7 @@ class Ways:
         self._context = contextvars.copy_context()  # with what the team's modules have set
         asyncio.set_event_loop(self._loop)
         signal.signal(STOP_SIGNAL, self._on_signal)
+        signal.signal(NUDGE_SIGNAL, lambda *_: time.sleep(0.02))
 
     def serve(self) -> None:
         while not self._is_inline:
