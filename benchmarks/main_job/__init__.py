@@ -1,0 +1,1 @@
+"""The main job: many evaluations at once, on real `clippool worker` processes, with every answer audited."""

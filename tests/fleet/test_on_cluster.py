@@ -1,0 +1,169 @@
+"""Real workers on a real cluster that schedules in cells."""
+
+import os
+import secrets
+import subprocess
+import sys
+from collections import Counter
+
+import psutil
+import pytest
+
+import clippool
+from clippool.dispatch.places import Places
+from clippool.node.local import LocalCluster
+from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.placement.partitions import node_of
+from tests.fleet.task import score
+from tests.worker.crew import REPOSITORY, TIMEOUT_S, wait_for
+
+pytestmark = [pytest.mark.integration, pytest.mark.xdist_group("cells")]
+
+SHARDS, PER_SHARD, SLOTS = 12, 4, 8
+
+
+@pytest.fixture(scope="module")
+def cells(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cells")
+    with LocalCluster(folder, reducers=1, prefix=lambda _: ["env", "CLIPPOOL_CELLS=1"]) as cluster:
+        yield cluster
+
+
+class Fleet:
+    """Its task and its workers have names of their own."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.folder, self.workers = cluster, folder, {}
+        self.client = clippool.Client(cluster.urls, cluster.token)
+        self.module = f"task_{secrets.token_hex(4)}"
+        self.task = f"{self.module}:run"
+        (folder / f"{self.module}.py").write_text("from tests.fleet.task import run\n")
+        (folder / "starts").touch()
+
+    def hire(self, cells="1", **options):
+        name = f"{self.module}-{len(self.workers)}"
+        arguments = ["worker", "--task", self.task, "--name", name, "--concurrency", str(SLOTS)]
+        env = {"PYTHONPATH": str(REPOSITORY), "WHO": name, "CLIPPOOL_CELLS": cells}
+        self.workers[name] = subprocess.Popen(
+            [sys.executable, "-m", "clippool", *arguments],
+            cwd=self.folder,
+            env=os.environ | self.cluster.env() | env,
+            **options,
+        )
+        return name
+
+    def kill(self, name):
+        if (worker := self.workers[name]).poll() is None:
+            children = psutil.Process(worker.pid).children(recursive=True)
+            worker.kill()
+            worker.wait()
+            for child in psutil.wait_procs(children, 0)[1]:
+                child.kill()
+
+    def submit(self, held_from=SHARDS):
+        """The rollouts of shards from `held_from` on run until `release`."""
+        params = {
+            "starts": str(self.folder / "starts"),
+            "go": str(self.folder / "go"),
+            "held_from": held_from,
+        }
+        spec = {"shards": SHARDS, "rollouts_per_shard": PER_SHARD, "min_coverage": 1.0, "deadline_s": 600}
+        return self.client.submit(secrets.token_hex(8), task=self.task, params=params, **spec)
+
+    def release(self):
+        (self.folder / "go").touch()
+
+    def starts(self):
+        lines = (self.folder / "starts").read_text().splitlines()
+        return [(int(shard), int(index), who) for shard, index, who in map(str.split, lines)]
+
+    def wait_until_held(self, held_from, workers):
+        wait_for(lambda: sum(shard >= held_from for shard, _, _ in self.starts()) >= workers * SLOTS)
+
+    def statuses(self):
+        return {one.name: one for one in self.client.workers().workers if one.name in self.workers}
+
+    def leaders_node(self):
+        return node_of(Places(list(reducers_of(self.cluster.config.nodes)), None, 0).owner_of(self.task))
+
+    def audit(self, job):
+        """Each rollout must count once, with its own score. Returns the counted runs, and the lost draws."""
+        result, table = job.result(TIMEOUT_S), job.rollouts().to_dict()
+        rows = [dict(zip(table, row, strict=True)) for row in zip(*table.values(), strict=True)]
+        counted = []
+        for row in rows:
+            if row["score"] is not None:
+                shard, index, who = row["uri"].split("/")
+                assert (row["shard"], row["worker"]) == (int(shard), who)
+                assert row["score"] == score(int(shard), int(index))
+                counted.append((int(shard), int(index), who))
+        every = [(shard, index) for shard in range(SHARDS) for index in range(PER_SHARD)]
+        assert sorted(run[:2] for run in counted) == every and result.rollouts == len(every)
+        return counted, dict(result.redrawn or {})
+
+
+@pytest.fixture
+def fleet(cells, tmp_path):
+    cells.start(*cells.names)
+    cells.wait_healthy()
+    yield (fleet := Fleet(cells, tmp_path))
+    for name in fleet.workers:
+        fleet.kill(name)
+    fleet.client.close()
+
+
+def test_a_job_waits_for_workers_and_then_counts_each_rollout_once(fleet):
+    job = fleet.submit()
+    progress = wait_for(lambda: (progress := job.status().progress).workers == 0 and progress)
+    assert "worker" in progress.waiting_for
+    names = {fleet.hire(), fleet.hire()}
+    assert fleet.audit(job)[1] == {}
+    wait_for(lambda: {name for name, one in fleet.statuses().items() if one.live} == names)
+
+
+def test_a_killed_workers_draws_are_listed_and_run_again(fleet):
+    job, doomed = fleet.submit(held_from=0), fleet.hire()
+    fleet.wait_until_held(0, workers=1)
+    fleet.kill(doomed)
+    heir = fleet.hire()
+    fleet.release()
+    counted, redrawn = fleet.audit(job)
+    assert {who for _, _, who in counted} == {heir}
+    assert sum(redrawn.values()) >= SLOTS  # with the grants that waited, which nobody can deny now
+
+
+def kill_leaders_node(fleet):
+    fleet.cluster.kill(fleet.leaders_node())
+
+
+def restart_every_node(fleet):
+    fleet.cluster.kill(*fleet.cluster.names)
+    fleet.cluster.start(*fleet.cluster.names)
+
+
+@pytest.mark.parametrize("fault", [kill_leaders_node, restart_every_node])
+def test_running_rollouts_survive(fleet, fault):
+    job = fleet.submit(held_from=4)
+    fleet.hire(), fleet.hire()
+    fleet.wait_until_held(4, workers=2)
+    running = fleet.starts()
+    fault(fleet)
+    wait_for(lambda: job.status().progress.workers == 2)
+    fleet.release()
+    counted, redrawn = fleet.audit(job)
+    assert not Counter(running) - Counter(counted) and redrawn == {}
+
+
+def test_a_banned_workers_scores_are_run_again(fleet):
+    job, banned = fleet.submit(held_from=SHARDS - 1), fleet.hire()
+    wait_for(lambda: len(fleet.starts()) >= SHARDS * PER_SHARD)
+    fleet.client.ban(banned)
+    other = fleet.hire()
+    fleet.release()
+    assert {who for _, _, who in fleet.audit(job)[0]} == {other}
+    assert fleet.statuses()[banned].standing == "banned"
+
+
+def test_a_worker_without_the_switch_is_told_what_to_do(fleet):
+    worker = fleet.workers[fleet.hire(cells="", stderr=subprocess.PIPE, text=True)]
+    assert "set CLIPPOOL_CELLS=1" in worker.communicate(timeout=TIMEOUT_S)[1] and worker.returncode
