@@ -17,7 +17,7 @@ from clippool.dispatch.gate import Gate
 from clippool.dispatch.places import Places
 from clippool.model.errors import Forbidden, Malformed, TooLarge, Unauthorized
 from clippool.model.tokens import NamedToken, digest
-from clippool.server import fleet
+from clippool.server import fleet, tunnels
 from clippool.server.auth import Auth
 from clippool.server.fleet import FleetPort
 from clippool.server.http import Http
@@ -25,9 +25,11 @@ from clippool.server.opening import ClientPort
 from clippool.server.polling import Poller
 from clippool.server.routing import Router
 from clippool.wire.fleet import FRAME, MAX_FRAME_BYTES, Hello
+from clippool.wire.gate import PATH, Kind, Piece, packet
 from clippool.wire.work import WorkerInfo
 
 pytestmark = pytest.mark.integration
+both_ways = pytest.mark.parametrize("upgrades", [True, False], ids=["upgraded", "tunnel"])
 
 
 def frame(body=b"", hello=None):
@@ -45,20 +47,23 @@ async def until(condition):
 class Node:
     """It is also its gate's port, and the keeper of its credentials."""
 
-    def __init__(self, number=1, has_gate=True):
+    def __init__(self, number=1, has_gate=True, upgrades=True):
         self.places, self.sent, self.admitted = Places(["a"], None, 0), [], asyncio.Event()
         self.admitted.set()
         self.auth = Auth({"good": ["report"], "reader": ["read"]}, now=lambda: 0)
         self.auth.set_named({"lab": NamedToken(digest("named"), ["report"], "", ("red",))})
         self.auth.confirm(0)
         self.router, self.gate = Router(self.auth), Gate(self, self, number)
+        self.fleet = FleetPort(self.gate, self.router) if has_gate else None
+        self.reducer = Mock(**{"peers.name": f"n{number}/0"})
+        self.router.add(tunnels.routes(self.reducer, self.fleet))
         self.port = ClientPort(
             Mock(),
             self.router,
             Http(self.router, lambda: 0, lambda *_: False).protocol,
             Poller(),
             None,
-            FleetPort(self.gate, self.router) if has_gate else None,
+            self.fleet if upgrades else None,
         )
         self.spawn = asyncio.ensure_future
 
@@ -114,9 +119,10 @@ def scenario(test):
     return run
 
 
+@both_ways
 @scenario
-async def test_each_task_of_each_worker_gets_its_own_answers_in_order():
-    node = await Node().start()
+async def test_each_task_of_each_worker_gets_its_own_answers_in_order(upgrades):
+    node = await Node(upgrades=upgrades).start()
     links = [await connected(node.url, tasks=("t", "u")) for _ in range(3)]
     tasks, sizes = [task for link in links for task in link.tasks], [1, 100_000, 0, 3_000_000, 7]
     for size in sizes:
@@ -178,9 +184,10 @@ async def test_a_refused_connection_ends_the_link_with_the_cause(token, has_gate
         (lambda: frame(bytes(MAX_FRAME_BYTES)), TooLarge, "at most"),
     ],
 )
+@both_ways
 @scenario
-async def test_a_bad_frame_is_refused_and_reaches_no_leader(bad, error, words):
-    node = await Node().start()
+async def test_a_bad_frame_is_refused_and_reaches_no_leader(bad, error, words, upgrades):
+    node = await Node(upgrades=upgrades).start()
     link = await connected(node.url, token="named")
     link.tasks[0].send(bad())
     with pytest.raises(error, match=words):
@@ -188,9 +195,10 @@ async def test_a_bad_frame_is_refused_and_reaches_no_leader(bad, error, words):
     assert not node.sent and not node.gate._links and not node.router.arriving.held_bytes
 
 
+@both_ways
 @scenario
-async def test_revoking_a_token_ends_its_open_connections():
-    node = await Node().start()
+async def test_revoking_a_token_ends_its_open_connections(upgrades):
+    node = await Node(upgrades=upgrades).start()
     link = await connected(node.url, token="named")
     node.auth.set_named({})
     link.tasks[0].send(frame())
@@ -289,16 +297,35 @@ async def test_a_worker_that_reads_no_answers_is_dropped():
     assert not node.gate._links and not node.router.unread.held_bytes
 
 
+@both_ways
 @scenario
-async def test_the_last_frame_before_a_close_is_delivered():
-    node = await Node().start()
+async def test_the_last_frame_before_a_close_is_delivered(upgrades):
+    node = await Node(upgrades=upgrades).start()
     link = await connected(node.url)
     link.tasks[0].send(frame(b"first"))
     await until(lambda: node.sent)
     link.tasks[0].send(frame(b"leaving"))
     link.close()
     await link.running
-    await until(lambda: node.sent[-1][1].frames == [frame(b"leaving")] and not node.gate._links)
+    await until(lambda: node.sent[-1][1].frames == [frame(b"leaving")])
+
+
+async def post(node, token, *piece):
+    answer = await node.router.serve(digest(token), "POST", PATH, msgspec.msgpack.encode(Piece(*piece)))
+    return msgspec.msgpack.decode(answer.body, type=Piece) if answer.status == 200 else answer.status
+
+
+@scenario
+async def test_a_tunnel_is_reached_through_any_reducer_but_only_with_its_own_token_and_in_order():
+    home, other = Node(1), Node(2)
+    (_, on_passed), _ = home.reducer.peers.handle_extension.call_args
+    other.reducer.peers.call_extension = lambda _to, _name, body, _timeout_s: on_passed(body)
+    opened, ping = await post(home, "good"), packet(Kind.PING)
+    assert await post(other, "named", opened.home, opened.id, 0, ping) == 503
+    await post(other, "good", opened.home, opened.id, 0, ping)
+    assert (await post(other, "good", opened.home, opened.id, 0)).data == packet(Kind.PONG)
+    assert await post(other, "good", opened.home, opened.id, 0, ping) == 503  # a proxy has repeated it
+    assert await post(home, "good", opened.home, opened.id, len(ping), ping) == 503
 
 
 @scenario

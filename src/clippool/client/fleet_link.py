@@ -11,12 +11,11 @@ import random
 from collections.abc import Callable
 from contextlib import suppress
 
-import h11
-
-from clippool.client.errors import error_of, is_proxys_refusal
+from clippool.client.errors import error_of
+from clippool.client.fleet_dial import connect, refusal
 from clippool.client.transport.address import Access, Address
-from clippool.client.transport.dial import dial, hang_up
-from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound, Unauthorized, Unavailable
+from clippool.client.transport.dial import hang_up
+from clippool.model.errors import Invalid, Unavailable
 from clippool.wire import gate
 from clippool.wire.frames import Framed
 from clippool.wire.gate import HEAD, Kind, packet
@@ -27,7 +26,6 @@ PATIENCE_S, MAX_PATIENCE_S = 0.5, 10.0  # for the answer to a ping, or for a new
 RETRY_S, MAX_RETRY_S = 0.02, 1.0
 SETTLED_S = 10.0  # a connection that has lasted so long ends a run of failures
 CLOSE_S = 1.0
-MAX_UPGRADE_BYTES = 64 * 1024
 MAX_UNSENT_BYTES = 2 * gate.MAX_PACKET_BYTES
 
 logger = logging.getLogger(__name__)
@@ -104,7 +102,7 @@ class _Connection(Framed):
         elif kind == Kind.RESET:
             self._channels[number].on_reset()
         elif kind == Kind.REFUSED:
-            raise _refusal(self.url, error_of(Answer(0, 0, bytes(frame[HEAD.size :]))))
+            raise refusal(self.url, error_of(Answer(0, 0, bytes(frame[HEAD.size :]))))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_lost.set()
@@ -193,7 +191,7 @@ class FleetLink:
             return self._working
         try:
             async with asyncio.timeout(self._grown(2 * PATIENCE_S, MAX_PATIENCE_S)):
-                return _Connection(address.url, await _upgraded(address))
+                return _Connection(address.url, await connect(address))
         except (Unavailable, TimeoutError) as error:
             self.problem = str(error) or f"{address.url} does not answer"
             if self._failures >= len(self._addresses) and not self._has_warned:
@@ -214,41 +212,3 @@ class FleetLink:
             for channel in list(self._channels):
                 channel.on_reset()
         return kept
-
-
-async def _upgraded(address: Address) -> asyncio.Transport:
-    http, url, headers = await dial(address), address.url, [*address.headers, *gate.UPGRADE]
-    status = 0
-    try:
-        status, _, body = await http.exchange(
-            "GET", address.prefix + gate.PATH, headers, b"", MAX_UPGRADE_BYTES
-        )
-    except OSError:
-        hint = "" if address.tls else " (does it need https?)"
-        raise Unavailable(f"{url} closed the connection before it answered{hint}") from None
-    except h11.ProtocolError:
-        raise Unavailable(f"{url} is not a clippool node") from None
-    finally:
-        if status != 101:
-            http.transport.abort()
-    if status == 101:
-        if http.transport.is_closing():
-            raise Unavailable(f"{url} closed the connection")
-        return http.transport
-    error = error_of(answer := Answer(0, status, body))
-    if is_proxys_refusal(answer) or status < 300:
-        raise Unavailable(f"{url} is not a clippool node: {error}")
-    raise _refusal(url, error)
-
-
-def _refusal(url: str, error: ClippoolError) -> ClippoolError:
-    if isinstance(error, Unavailable):
-        return Unavailable(f"{url} cannot serve: {error}")
-    if isinstance(error, NotFound):
-        return Forbidden(
-            f"{url} does not take this worker's connection: either its nodes lack CLIPPOOL_CELLS=1, "
-            "or a proxy does not pass on the Upgrade header"
-        )
-    return type(error)(
-        f"{url} refused {'the token' if type(error) is Unauthorized else 'this worker'}: {error}"
-    )

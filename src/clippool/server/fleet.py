@@ -60,12 +60,20 @@ class _Channel(NamedTuple):
 class FleetConnection(Framed):
     max_frame_bytes = 2**32  # `data_received` checks the real limit, so that it can say why it refuses
 
-    def __init__(self, port: FleetPort, credential: bytes, caller: Caller, socket: asyncio.Transport) -> None:
+    def __init__(
+        self,
+        port: FleetPort,
+        credential: bytes,
+        caller: Caller,
+        socket: asyncio.Transport,
+        *,
+        is_polled: bool = True,
+    ) -> None:
         """`socket` is the transport below any TLS."""
         super().__init__()
         self._port, self._router, self._credential, self._socket = port, port.router, credential, socket
         self._stamp = Stamp(caller.team, caller.stamp, token_id(caller.sha256))
-        self._loop = asyncio.get_running_loop()
+        self._loop, self._is_polled = asyncio.get_running_loop(), is_polled
         self._links: list[Link] = []  # by channel
         self._paid_until = self._ponged_at = 0.0
         self._unread_bytes: int | None = None  # written since the worker fell behind
@@ -114,7 +122,7 @@ class FleetConnection(Framed):
             return
         if self._paid_until > now:
             self._throttle(self._paid_until - now)
-        elif len(data) < READ_BYTES and not (self.partial_bytes or self._is_throttled):
+        elif self._is_polled and len(data) < READ_BYTES and not (self.partial_bytes or self._is_throttled):
             self._port.poller.add(self._socket)
 
     def _note_partial(self, now: float) -> None:

@@ -48,6 +48,7 @@ from clippool.server import (
     reports,
     rollouts,
     supervised,
+    tunnels,
     workers,
 )
 from clippool.server.access import Access
@@ -124,7 +125,8 @@ def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, Flee
     router.add(job_tokens.routes(reducer, settings.secret))
     router.add([*map(access.guard, amending.routes(reducer)), *quotas.routes(reducer)])
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
-    router.add(workers.routes(scheduling, reducer, access))
+    fleet = FleetPort(scheduling.gate, router) if isinstance(scheduling, Cells) else None
+    router.add([*workers.routes(scheduling, reducer, access), *tunnels.routes(reducer, fleet)])
     Record(reducer, scheduled.scheduler_of, router.auth.is_team)
     router.add(
         [
@@ -133,7 +135,7 @@ def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, Flee
             *dashboard.routes(),
         ]
     )
-    return router, FleetPort(scheduling.gate, router) if isinstance(scheduling, Cells) else None
+    return router, fleet
 
 
 async def _prepare(node: Node, settings: ReducerSettings, log: FileLog, reducer: Reducer) -> None:

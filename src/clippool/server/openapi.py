@@ -185,6 +185,12 @@ OPERATIONS = {
     "POST /v1/work/mates": Operation(
         "findMates", "For `clippool worker`: find others to hold its parity", {200: list[Mailbox]}, WorkerInfo
     ),
+    "POST /v1/fleet": Operation(
+        "carryFrames",
+        "For `clippool worker`: carry its frames through a proxy that passes no upgrade",
+        {200: "application/msgpack"},
+        "application/msgpack",
+    ),
     "GET /v1/workers": Operation(
         "listWorkers", "List the workers, with speed and standing", {200: WorkerList}
     ),

@@ -10,6 +10,8 @@ frames to that task's leader, and brings the answers back. `wire.fleet` describe
 import struct
 from enum import IntEnum
 
+import msgspec
+
 from clippool.wire.fleet import MAX_FRAME_BYTES
 
 PATH = "/v1/fleet"
@@ -21,6 +23,9 @@ SWITCHED = f"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade:
 HEAD = struct.Struct("<BB")  # its `Kind` and its channel
 MAX_CHANNELS = 256
 MAX_PACKET_BYTES = HEAD.size + MAX_FRAME_BYTES
+
+MAX_PIECE_BYTES = 2**19  # nginx takes bodies of 1 MiB by default
+READ_WAIT_S = 2.0
 
 _LENGTH_AND_HEAD = struct.Struct("<IBB")
 
@@ -36,6 +41,19 @@ class Kind(IntEnum):
     RESET = 5  # the task's leader has moved
     PONG = 6  # it also comes unasked, while a long packet arrives
     REFUSED = 7  # the body is a problem document. The gate then hangs up
+
+
+class Piece(msgspec.Struct, array_like=True, gc=False):
+    """Where a proxy passes no upgrade, the connection's bytes go in POSTs to `PATH`, and in their answers.
+
+    An empty piece opens such a *tunnel*, and is answered with its `home` and `id`. After that a piece with
+    `data` sends it, and one without waits up to `READ_WAIT_S` for the gate's. Any error ends the tunnel.
+    """
+
+    home: str = ""
+    id: bytes = b""
+    offset: int = 0  # how many bytes the worker has sent before, or read before
+    data: bytes = b""
 
 
 def packet(kind: Kind, channel: int = 0, body: bytes = b"") -> bytes:
