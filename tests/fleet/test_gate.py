@@ -15,7 +15,7 @@ from clippool.client.transport.address import Access
 from clippool.dispatch import relayed
 from clippool.dispatch.gate import Gate
 from clippool.dispatch.places import Places
-from clippool.model.errors import Forbidden, Malformed, TooLarge, Unauthorized
+from clippool.model.errors import Forbidden, Invalid, Malformed, TooLarge, Unauthorized
 from clippool.model.tokens import NamedToken, digest
 from clippool.server import fleet, tunnels
 from clippool.server.auth import Auth
@@ -164,7 +164,7 @@ async def test_a_hello_gets_its_tokens_team_whatever_it_claims_and_later_frames_
     [
         ("wrong", True, Unauthorized, "refused the token"),
         ("reader", True, Forbidden, "role report"),
-        ("good", False, Forbidden, "CLIPPOOL_CELLS=1"),
+        ("good", False, Invalid, "CLIPPOOL_CELLS=1"),
     ],
 )
 @scenario

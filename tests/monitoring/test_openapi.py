@@ -155,4 +155,4 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
         "/assets/{name}",
     ):
         call(f"GET {path}", 200)
-    assert call.succeeded == call.operations.keys() - {"POST /v1/records"}  # which is not JSON
+    assert call.succeeded == call.operations.keys() - {"POST /v1/records", "POST /v1/fleet"}  # not JSON

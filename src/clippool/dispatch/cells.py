@@ -134,7 +134,8 @@ class Cells(Operators):
         if not leader or (token := leader.jobs.token_of(question.job)) is None:
             return encode(FleetView())
         cell = leader.cell
-        return encode(FleetView(workers=cell.live_workers(token, now), waiting_for=cell.waiting_for(token)))
+        workers, slow = cell.live_workers(token, now), cell.slow_workers(token, now)
+        return encode(FleetView(workers, slow, waiting_for=cell.waiting_for(token)))
 
     async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
         reducer = self._port.places.owner_of(task := spec.task or "")

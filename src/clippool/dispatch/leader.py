@@ -1,7 +1,7 @@
 """Drives one task's cell: it gives it frames and turns, saves its changes, and sends its answers.
 
-A turn follows any news at once, unless the last began less than `TURN_S` ago. With no news, a cell that has
-jobs gets a turn now and then, to see time pass, and one that has none gets no turns.
+A turn follows any news at once, unless the last began less than `TURN_S` ago. With no news, turns are rare,
+and only let the cell see time pass.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
 
 import numpy as np
 
@@ -26,7 +25,7 @@ from clippool.reducer import contained
 from clippool.reducer.process import Reducer
 from clippool.wire.fleet import Hello
 
-QUIET_TURN_S = 5 * TURN_S
+QUIET_TURN_S, IDLE_TURN_S = 0.1, 1.0  # with no news: while it has jobs, and while it has none
 MAX_INBOX_BYTES = 256 * 2**20  # of one turn. Further frames are dropped
 
 
@@ -37,7 +36,7 @@ class Leader:
         """After a bug in the cell it calls `on_failed`, which must `close` it."""
         self._task, self._port, self._on_failed = task, port, on_failed
         self._loop = asyncio.get_running_loop()
-        self.cell: Any = Cell(reducer.ports.random.getrandbits(62) + 1, port.now())
+        self.cell = Cell(reducer.ports.random.getrandbits(62) + 1, port.now())
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
         self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change)
         self.heard_at = port.now()
@@ -102,8 +101,7 @@ class Leader:
             self._store.write(changes)
         self._answer(now)
         self.jobs.look_up_unknown()
-        if self.jobs:
-            self._turn_within(QUIET_TURN_S)
+        self._turn_within(QUIET_TURN_S if self.jobs else IDLE_TURN_S)
 
     def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:
         inbox, self._inbox, self._inbox_bytes = self._inbox, Frames(self._task, [], [], {}), 0

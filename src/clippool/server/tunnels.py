@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from clippool.model.errors import Forbidden, Malformed, Overloaded, Unavailable
+from clippool.model.errors import Invalid, Malformed, Overloaded, Unavailable
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
 from clippool.server.fleet import FleetConnection, FleetPort
@@ -141,7 +141,7 @@ def _answer(piece: Piece) -> Response:
 
 
 async def _refuse(_request: Request) -> Response:
-    raise Forbidden(
+    raise Invalid(
         "this cluster does not schedule in cells: set CLIPPOOL_CELLS=1 on its nodes, or on no worker"
     )
 
