@@ -14,8 +14,9 @@ from clippool.model.provenance import CENSORING_CAUSES, LostDraw, source_key
 from clippool.model.rollouts import Packer, ReportedRollout
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.job.outcome import Sealed
+from clippool.protocol.reports.uris import tag_of
 from clippool.protocol.reports.values import Entry, Reports
-from clippool.reducer.rollouts import _likeness, _source
+from clippool.reducer.rollouts import _source
 
 METRICS = {"pass": Metric((0, 1)), "cost": Metric(judge=True), "a": Metric((0, 1))}
 
@@ -152,11 +153,12 @@ def in_cells(spec, reports, open_as="overdue"):
     """As replicas store those rollouts."""
     packer, rows = Packer(0, spec), []
     for one in saved_rollouts(spec, reports.draws, open_as):
-        source = _source(one, None)
-        rows.append((packer.pack(one, _likeness(source) if one.uri else 0), source_key(source), source))
+        source, uri = _source(one, None), b"" if one.is_pending else one.uri.encode()
+        rows.append((packer.pack(one, tag_of(uri)), source_key(source), source, uri))
     rows.sort(key=lambda own: int.from_bytes(own[0][8:12], "little"))
-    joined = b"".join(key.to_bytes(8, "little") + row[8:] for row, key, _ in rows)
-    return Reports(joined, {key: source for _, key, source in rows}, reports.draws.metrics)
+    joined = b"".join(key.to_bytes(8, "little") + row[8:] for row, key, *_ in rows)
+    names, uris = {key: source for _, key, source, _ in rows}, b"".join(uri for *_, uri in rows)
+    return Reports(joined, names, reports.draws.metrics, uris=uris)
 
 
 def sealed_of(spec, reports, cause="deadline", doubted=frozenset(), **entry):

@@ -72,7 +72,8 @@ def test_a_job_is_shown_as_the_same_rollouts_are(seed):
             listing_of(spec, reports, b"", *part).counted() == listing_of(spec, closed, b"", *part).counted()
         )
     assert workers_in(reports) >= workers_in(closed) - {""}
-    assert as_cells(spec, reports, RESUMED, with_uris=True).rows == in_cells(spec, reports, "retried").rows
+    resumed = in_cells(spec, reports, "retried").with_uris_in_sources()
+    assert as_cells(spec, reports, RESUMED, with_uris=True).rows == resumed.rows
 
 
 def test_a_quick_copy_does_not_count_while_the_first_draw_is_open():

@@ -19,8 +19,9 @@ from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.listing import listing_of
 from clippool.protocol.reports.reruns import with_reruns
 from clippool.protocol.reports.singles import seen_of, tally
+from clippool.protocol.reports.uris import tag_of
 from clippool.protocol.reports.values import CONFLICTING, Reports
-from clippool.reducer.rollouts import _likeness, _source
+from clippool.reducer.rollouts import _source
 
 METRICS = {"pass": Metric(), "cost": Metric()}
 SPEC = Spec(2, 60, rollouts_per_shard=3)
@@ -29,16 +30,18 @@ LOSS = LostDraw(0, "preempted", 2.0)
 
 def stored(spec, rollouts, whole=()):
     """`whole` has (shard, scores, source) for each whole report."""
+    uris = [b"" if one.is_pending else one.uri.encode() for one in rollouts]
     rows = [
-        (Packer(0, spec).pack(one, _likeness(source := _source(one, None)) * bool(one.uri)), source)
-        for one in rollouts
+        (Packer(0, spec).pack(one, tag_of(uri)), _source(one, None), uri)
+        for one, uri in zip(rollouts, uris, strict=True)
     ]
     for shard, scores, source in whole:
         summary = summarize_rollouts(scores)
-        rows.append((packed().pack(0, shard, 0, 0, summary.unscored, 0, *summary.values), source))
-    rows.sort(key=lambda pair: int.from_bytes(pair[0][8:12], "little"))
-    joined = b"".join(source_key(source).to_bytes(8, "little") + row[8:] for row, source in rows)
-    return Reports(joined, {source_key(source): source for _, source in rows}, len(spec.metric_names) or 1)
+        rows.append((packed().pack(0, shard, 0, 0, summary.unscored, 0, *summary.values), source, b""))
+    rows.sort(key=lambda one: int.from_bytes(one[0][8:12], "little"))
+    joined = b"".join(source_key(source).to_bytes(8, "little") + row[8:] for row, source, _ in rows)
+    names, text = {source_key(source): source for _, source, _ in rows}, b"".join(uri for *_, uri in rows)
+    return Reports(joined, names, len(spec.metric_names) or 1, uris=text)
 
 
 def single(rollout, score=1.0, shard=0, **more):
@@ -75,6 +78,7 @@ def test_a_fold_has_exactly_the_figures_of_the_same_scores_sent_whole(seed, monk
         if rng.random() < 0.9
     ]
     reports = folded(spec, fold.for_folding(spec, raw := stored(spec, rollouts)))
+    assert folded(spec, fold.for_folding(spec, raw.with_uris_in_sources())) == reports
     by_shard = {int(row["shard"]): row for row in reports.array}
     for shard in range(40):
         own = {one.rollout: one for one in rollouts if one.shard == shard}

@@ -105,7 +105,4 @@ def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:
 
 
 def _only(reports: Reports, wanted: Flags) -> Reports:
-    if wanted.all():
-        return reports
-    items = reports.array.view((np.void, reports.array.itemsize))
-    return Reports(items.compress(wanted).tobytes(), reports.names, reports.metrics)
+    return reports if wanted.all() else reports.where(wanted)

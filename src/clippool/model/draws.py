@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.provenance import Suspicion
-from clippool.model.spans import take_spans
+from clippool.model.spans import gather_text
 from clippool.model.spec import key_of
 
 DRAWS_FORMAT = 14
@@ -92,11 +92,10 @@ class Draws(msgspec.Struct, frozen=True, gc=False):
     def take(self, places: NDArray[np.intp]) -> "Draws":
         """The rows at these places, with their scores and text."""
         rows = self.array
-        text = take_spans(np.frombuffer(self.text, np.uint8), text_sizes(rows), places)
+        sizes = text_sizes(rows)
+        text = gather_text(self.text, (sizes.cumsum() - sizes).take(places), sizes.take(places))
         scores = self.score_matrix.take(places, axis=0)
-        return Draws(
-            rows.take(places).tobytes(), scores.tobytes(), text.tobytes(), self.runners, self.metrics
-        )
+        return Draws(rows.take(places).tobytes(), scores.tobytes(), text, self.runners, self.metrics)
 
     def slices(self, size_bytes: int) -> Iterator["Draws"]:
         """Its rows in order, about so many bytes at a time. Each slice has all the runners."""

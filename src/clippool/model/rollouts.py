@@ -139,8 +139,9 @@ def why_no_single_rollouts(spec: Spec, accepted_in_format: int = ROLLOUTS_FORMAT
 def packed_rollout(metrics: int = 1) -> struct.Struct:
     """As `report.packed`, with its seconds as a float32, or NaN, in place of `unscored`.
 
-    A `uri` gives a rollout a source of its own. Such a rollout has a *likeness* in place of its first
-    precision: a hash of all else in that source. So a fold reads only one source of each likeness.
+    In place of its first precision it has the tag of its `uri`, as in `protocol.reports.uris`. If the `uri`
+    is in a source of its own, it has a *likeness* there: 62 bits of a hash of all else in that source. So a
+    fold reads only one source of each likeness.
     """
     return struct.Struct("<QIIIfQdQd" + "ddd" * (metrics - 1))
 
@@ -161,7 +162,7 @@ class Packer:
         ]
         self._pack = packed_rollout(len(ranges)).pack
 
-    def pack(self, one: ReportedRollout, likeness: int = 0) -> bytes:
+    def pack(self, one: ReportedRollout, uri_tag: int = 0) -> bytes:
         """Raises `Invalid`. Of a rollout's lists of lost draws, the longest gets the lowest attempt."""
         self._check(one)
         scores = self._in_order(one.scores)
@@ -173,7 +174,7 @@ class Packer:
                 values += score + 0.0, 0.0, SCORED
             else:
                 raise Invalid(self._why_bad(score, self._declared[place], low, high))
-        values[1] = likeness >> 2  # so that its bits are those of a finite float
+        values[1] = uri_tag
         cell = self.layout.cell(one.shard, one.rollout, one.is_pending)
         attempt = (
             limits.MAX_ATTEMPT - len(one.lost or ()) if one.is_pending and not one.dealt_to else one.attempt

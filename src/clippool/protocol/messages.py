@@ -40,6 +40,7 @@ class Append(Message, tag=1):
     is_trickle: bool = False  # unused, but stored logs have a value in its place
     teams: bytes = b""  # the key of each row's `Caller.team`, or 0, as uint64. Empty if none has one
     sent_ns: int = 0  # of this try. See `fences`
+    uris: bytes = b""  # of its rows. See `reports.uris`
 
 
 class Forward(Message, tag=35):
@@ -52,6 +53,7 @@ class Forward(Message, tag=35):
     counts: list[int]  # how many rows each has
     teams: list[int] = []  # the key of each one's `Caller.team`. Empty if none has one
     sent_ns: int = 0  # as in `Append`, to which the relay passes it on
+    uris: bytes = b""  # likewise
 
 
 class Vote(IntEnum):

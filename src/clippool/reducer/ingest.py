@@ -21,6 +21,7 @@ from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.rows import report_dtype
 from clippool.protocol.consensus.fences import SendingClock
 from clippool.protocol.ingest.batch import VOTES, Batch, Routes
+from clippool.protocol.ingest.ended_tokens import take_uris
 from clippool.protocol.ingest.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
 from clippool.protocol.ingest.memory import NO_ROOM_S
 from clippool.protocol.ingest.tally import Part
@@ -63,6 +64,7 @@ class Gathered:
     sent_ns: int = 0  # the earliest of the forwarded frames'
     stamp: int = 0  # if its request has waited
     is_resend: bool = False  # of rows that their closed jobs have, to which no limit applies
+    uris: list[bytes] = field(default_factory=list)  # of the chunks' rows
 
     def of_sources(self, sources: Container[Source], are_wanted: bool) -> "Gathered":
         """Some of its requests, if each has one name."""
@@ -186,7 +188,13 @@ class Ingest:
             self._start(kind, self._gathered.pop(kind))
 
     def submit_rollouts(
-        self, sources: list[Source], rows: bytes, metrics: tuple[str, ...], done: Done, assigned: bool
+        self,
+        sources: list[Source],
+        rows: bytes,
+        metrics: tuple[str, ...],
+        done: Done,
+        assigned: bool,
+        uris: bytes = b"",
     ) -> None:
         """As `submit`, for at most `wide.MAX_JOBS` packed rollouts, each with its source.
 
@@ -203,7 +211,8 @@ class Ingest:
         gathered.teams += [0] * len(runs)
         gathered.callbacks.append(done)
         gathered.extra_bytes += (extra := sum(map(extra_bytes, set(sources))))
-        gathered.size_bytes += len(rows) + extra
+        gathered.uris.append(uris)
+        gathered.size_bytes += len(rows) + len(uris) + extra
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._gathered.pop(kind))
 
@@ -251,6 +260,7 @@ class Ingest:
         names, teams = [frame.names[at] for at in places], memoryview(frame.teams).cast("Q")
         gathered = Gathered([rows], names, [1] * len(names), [teams[at] for at in places if teams], [done])
         gathered.extra_bytes, gathered.is_resend = sum(map(extra_bytes, set(names))), True
+        gathered.uris.append(take_uris(frame, places))
         self._start((frame.metrics, frame.assigned, starts_with_rollout(rows)), gathered)
 
     def check_room(self) -> None:
@@ -338,7 +348,8 @@ class Ingest:
         gathered.name_counts += frame.counts
         gathered.callbacks.append(partial(_acknowledge, reply))
         gathered.extra_bytes += (extra := sum(map(extra_bytes, frame.names)))
-        gathered.size_bytes += len(frame.rows) + extra
+        gathered.uris.append(frame.uris)
+        gathered.size_bytes += len(frame.rows) + len(frame.uris) + extra
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._forwarded.pop(kind))
         now, round_s = self._now(), self._linger.round_s
@@ -365,7 +376,8 @@ class Ingest:
 
     def _batch_of(self, kind: Lane, gathered: Gathered) -> Batch:
         stamp = gathered.stamp or self._take_stamps()
-        chunks, gathered.chunks = gathered.chunks, []
+        chunks, uris = gathered.chunks, b"".join(gathered.uris)
+        gathered.chunks, gathered.uris = [], []
         batch = Batch(
             *kind[:2],
             chunks,
@@ -376,6 +388,7 @@ class Ingest:
             gathered.teams,
             gathered.extra_bytes,
             kind[2],
+            uris,
         )
         if (self._crowded or self.without_room) and not gathered.is_resend:
             batch.refuse_past_limits(self._crowded, self.without_room)

@@ -7,6 +7,7 @@ keeps the job in its own queue too, and so never waits for the other. See journa
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.job.outcome import Pooled, Sealed
@@ -45,7 +46,8 @@ class Lending:
 
     async def pooled_by(self, sibling: str, sealed: Sealed) -> Closed:
         """Raises `Unavailable`."""
-        body = await self._peers.call_extension(sibling, self._pool_name, encode(sealed))
+        lean = sealed._replace(reports=replace(sealed.reports, uris=b""))
+        body = await self._peers.call_extension(sibling, self._pool_name, encode(lean))
         return msgspec.msgpack.decode(body, type=Closed)
 
     async def _pool(self, body: bytes) -> bytes:

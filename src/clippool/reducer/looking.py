@@ -1,5 +1,6 @@
 """Reads an open job from a quorum. Its reports come a slice at a time, so other jobs are not held up."""
 
+import io
 from functools import partial
 
 import numpy as np
@@ -42,7 +43,7 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
         with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
             names, stamps, page = dict[int, Source](), list[bytes](), first
-            draws = list[Draws]()
+            draws, uris = list[Draws](), io.BytesIO()
             while page[0].step == first[0].step:  # after a redo, it starts again
                 end = min(len(seen), *(one.next or len(seen) for one in page))
                 part = _merged_before(page, end, seen, first[0].redos)
@@ -50,10 +51,16 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
                 names |= part.names
                 stamps.append(part.stamps)
                 draws.append(part.draws)
+                uris.write(part.uris)
                 if end == len(seen):
                     rows.truncate()
                     whole = Reports(
-                        contents_of(rows), names, part.metrics, b"".join(stamps), merged_draws(*draws)
+                        contents_of(rows),
+                        names,
+                        part.metrics,
+                        b"".join(stamps),
+                        merged_draws(*draws),
+                        uris.getvalue(),
                     )
                     return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
                 more = await ask("more_short" if detail == "progress" else "more", end)
@@ -114,8 +121,7 @@ def _merged_before(
     for reports in (one.reports for one in page if one.reports):
         shards = reports.array["shard"]
         if not (wanted := seen.take(shards, mode="clip") & (shards < end)).all():
-            stamps = np.frombuffer(reports.stamps, np.uint64)[wanted].tobytes()
-            reports = replace(reports, rows=reports.array.compress(wanted).tobytes(), stamps=stamps)
+            reports = reports.where(wanted)
         if not sets or reports.columns != sets[0].columns:
             sets.append(reports)
     return merged(sets, redos) or sets[0]

@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.report import Refusal
 from clippool.model.rows import Rows, report_dtype
-from clippool.protocol.ingest.intake import as_kept
+from clippool.protocol.ingest.ended_tokens import take_uris
+from clippool.protocol.ingest.intake import as_kept, names_in
 from clippool.protocol.messages import Append
-from clippool.protocol.reports.values import CONFLICTING, Closed, Reports
+from clippool.protocol.reports.uris import in_sources
+from clippool.protocol.reports.values import CONFLICTING, Closed, Reports, row_dtype
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.ports import Ports
@@ -65,8 +67,12 @@ class PastLimits:
         for key in np.unique(rows["job"]).tolist():
             metrics, held = await self._reads.get(key, partial(self._read, key))
             if len(held) and set(frame.metrics) <= set(metrics) and bool(frame.metrics) == bool(metrics):
-                hashes = row_hashes(as_kept(frame, places := (rows["job"] == key).nonzero()[0], metrics)[1])
-                found[places] = held.take(held.searchsorted(hashes), mode="clip") == hashes
+                own = as_kept(frame, places := (rows["job"] == key).nonzero()[0], metrics)[1]
+                forms = [own := own.view(row_dtype(len(metrics) or 1))]
+                if uris := take_uris(frame, places):
+                    forms.append(in_sources(own, names_in(frame), uris)[0])
+                for hashes in map(row_hashes, forms):
+                    found[places] |= held.take(held.searchsorted(hashes), mode="clip") == hashes
         return found
 
     async def _read(self, key: int) -> tuple[tuple[str, ...], Keys]:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from clippool.model import limits
 from clippool.model.amendments import why_not_kept
 from clippool.model.errors import ClippoolError, Invalid
-from clippool.model.provenance import LOST_BY_FORMAT, Provenance, Source, source_key, stamped, without_losers
+from clippool.model.provenance import LOST_BY_FORMAT, Provenance, Source, stamped, without_losers
 from clippool.model.report import Receipt, Refusal, RefusalCode
 from clippool.model.rollouts import (
     CountedRollouts,
@@ -33,6 +33,7 @@ from clippool.protocol.job.outcome import folded_at_close
 from clippool.protocol.reports import values
 from clippool.protocol.reports.fold import rows_of_shard
 from clippool.protocol.reports.listing import Listing, listing_of
+from clippool.protocol.reports.uris import tag_of
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, format_of, id_of, owner_of
@@ -92,10 +93,12 @@ class Rollouts:
                 part = [replace(one, uri="") if key_of(one.job) in full else one for one in part]
             await self._add_targets(targets, sorted({one.job for one in part} - targets.keys()), caller)
             for metrics, packed in _packed(part, start, targets, caller, refused).items():
-                indexes, rows, sources = zip(*packed, strict=True)
+                indexes, rows, sources, uris = zip(*packed, strict=True)
                 waits.append(asyncio.get_running_loop().create_future())
                 answer = partial(done, indexes, waits[-1])
-                self._ingest.submit_rollouts(list(sources), b"".join(rows), metrics, answer, assigned)
+                self._ingest.submit_rollouts(
+                    list(sources), b"".join(rows), metrics, answer, assigned, b"".join(uris)
+                )
         for wait in waits:
             await wait
         refused.sort(key=lambda one: one.index)
@@ -217,9 +220,9 @@ def _packed(
     targets: dict[str, _Target | Why],
     caller: Caller | None,
     refused: list[Refusal],
-) -> dict[tuple[str, ...], list[tuple[int, bytes, Source]]]:
-    """By their jobs' metrics: each one's index, row and source. The others are added to `refused`."""
-    packed: dict[tuple[str, ...], list[tuple[int, bytes, Source]]] = defaultdict(list)
+) -> dict[tuple[str, ...], list[tuple[int, bytes, Source, bytes]]]:
+    """By their jobs' metrics: each one's index, row, source and uri. The others are added to `refused`."""
+    packed: dict[tuple[str, ...], list[tuple[int, bytes, Source, bytes]]] = defaultdict(list)
     grant = caller.grant if caller else None
     for index, one in enumerate(rollouts, start):
         if not isinstance(target := targets[one.job], _Target):
@@ -233,11 +236,11 @@ def _packed(
             if one.lost and (caller or target.format < LOST_BY_FORMAT):
                 source = without_losers(source)
             try:
-                row = target.packer.pack(one, _likeness(source) if one.uri else 0)
+                row = target.packer.pack(one, tag_of(uri := b"" if one.is_pending else one.uri.encode()))
             except Invalid as error:
                 refused.append(Refusal(index, "invalid", str(error)))
             else:
-                packed[target.metrics].append((index, row, source))
+                packed[target.metrics].append((index, row, source, uri))
     return packed
 
 
@@ -254,22 +257,10 @@ def _source(one: ReportedRollout, caller: Caller | None) -> Source:
             caller.stamp,
             None,
         )
-    if not (lost or one.uri or dealt_to):
+    if not (lost or dealt_to):
         return _shared_source(worker, team, token, lost is not None)
     teams = () if team is None else (team,)
-    return Provenance(worker, (), token, lost, teams=teams, uri=one.uri, dealt_to=dealt_to)
-
-
-def _likeness(source: Source) -> int:
-    """0 if more than its `uri` is its own."""
-    if isinstance(source, str) or source.lost or source.dealt_to:
-        return 0
-    return _shared_key(source.worker, source.token, source.lost, source.teams)
-
-
-@lru_cache(maxsize=65_536)
-def _shared_key(worker: str, token: str, lost: tuple[()] | None, teams: tuple[str, ...]) -> int:
-    return source_key(Provenance(worker, (), token, lost, teams=teams))
+    return Provenance(worker, (), token, lost, teams=teams, dealt_to=dealt_to)
 
 
 @lru_cache(maxsize=65_536)

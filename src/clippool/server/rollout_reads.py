@@ -39,12 +39,14 @@ def _packed(listing: Listing) -> bytes:
     rows["scores"] = listing.scores[:, list(map(spec.metric_names.index, spec.metrics or ())) or [0]]
     rows["conflicting"], rows["attempt"] = np.divmod(stored["attempt"], CONFLICTING)
     rows["averaged"] = listing.are_averaged
-    keys, rows["uri"] = np.unique(stored["worker"], return_inverse=True)
+    keys, source_places = np.unique(stored["worker"], return_inverse=True)
     sources = [Provenance(one) if type(one) is str else one for one in map(listing.names.get, keys.tolist())]
     senders: dict[tuple[str, str], int] = {}
     places = [senders.setdefault(one, len(senders)) for one in map(attrgetter("worker", "token"), sources)]
-    rows["sender"] = np.array(places, np.uint32)[rows["uri"]]
-    uris = [uri or None for uri in map(attrgetter("uri"), sources)]
+    rows["sender"] = np.array(places, np.uint32)[source_places]
+    uris = [None, *filter(None, each := listing.uris())]
+    has_uri = np.fromiter(map(bool, each), bool, len(each))
+    rows["uri"] = has_uri.cumsum() * has_uri
     return encode(PackedPage(rows.tobytes(), list(senders), uris, listing.lost))
 
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from clippool.protocol.reports.joining import Joiner
 from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice, unpack_slice
-from clippool.protocol.reports.values import SLICE_BYTES, Closed, Reports, row_dtype
+from clippool.protocol.reports.values import SLICE_BYTES, Closed, Reports
 from clippool.storage.old_rows import have_digest
 
 if sys.version_info >= (3, 14):
@@ -86,14 +86,13 @@ def pack_slices(reports: Reports, *, with_stamps: bool) -> list[bytes]:
 
 def _slices_of_rows(reports: Reports, with_stamps: bool) -> Iterator[Reports]:
     """At least one."""
-    size = row_dtype(reports.metrics).itemsize
-    step, names = reports.rows_in(SLICE_BYTES), Introductions(reports.names)
-    for at in range(0, len(reports.rows) // size or 1, step):
-        stamps = reports.stamps[8 * at : 8 * (at + step)] if with_stamps else b""
-        rows = reports.rows[size * at : size * (at + step)]
-        is_last = size * (at + step) >= len(reports.rows)
-        named = names.rest() if is_last else names.for_next(reports.array["worker"][at : at + step])
-        yield Reports(rows, named, reports.metrics, stamps)
+    names, left = Introductions(reports.names), len(reports.rows)
+    if not left:
+        yield Reports(b"", names.rest(), reports.metrics)
+    for part in reports.runs(reports.rows_in(SLICE_BYTES)):
+        left -= len(part.rows)
+        named = names.for_next(part.array["worker"]) if left else names.rest()
+        yield replace(part, names=named, stamps=part.stamps if with_stamps else b"")
 
 
 def _slices_of_draws(reports: Reports) -> Iterator[Reports]:

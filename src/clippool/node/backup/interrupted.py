@@ -36,6 +36,7 @@ from clippool.protocol.reports.singles import (
     losses_of,
     shards_of_cells,
 )
+from clippool.protocol.reports.uris import tags_of
 from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports
 
@@ -130,7 +131,8 @@ def _as_first_draws(spec: Spec, reports: Reports, shards: Flags) -> Reports:
     are_untold = losses_of(spec, ranges, reports.names, keys.tolist(), places).are_untold
     are_first[len(ranges.whole) :][: len(are_untold)] = are_untold
     are_first &= shards[shards_of_cells(layout, rows["shard"])]
-    rows["values"][are_first & (rows["values"][:, 0, 2] != AVERAGED), 0, 1] = 0  # the old source's likeness
+    has_likeness = (rows["values"][:, 0, 2] != AVERAGED) & (tags_of(rows) == 0)
+    rows["values"][are_first & has_likeness, 0, 1] = 0  # it is the old source's
     return with_sources(replace(reports, rows=rows.tobytes()), are_first, lambda one: replace(one, lost=()))
 
 

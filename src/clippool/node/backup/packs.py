@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.note import Note
@@ -41,10 +42,8 @@ class Piece(NamedTuple):
 def only(reports: Reports, which: NDArray[np.bool_]) -> Reports:
     if which.all():
         return reports
-    rows = reports.array
-    kept = rows.view((np.void, rows.itemsize)).compress(which).tobytes()
-    stamps = stamps_of([reports])[which].tobytes()
-    return Reports(kept, names_of(rows["worker"][which], reports.names), reports.metrics, stamps)
+    kept = replace(reports, stamps=stamps_of([reports]).tobytes()).where(which)
+    return replace(kept, names=names_of(kept.array["worker"], reports.names))
 
 
 def pack(pieces: Iterable[Piece]) -> bytes:

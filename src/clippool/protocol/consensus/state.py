@@ -18,6 +18,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
 from clippool.protocol.consensus.blobs import Blobs
+from clippool.protocol.consensus.burst import Burst
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
@@ -31,6 +32,7 @@ from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.tables import WHOLE, Table, Tables, gate_dtype
+from clippool.protocol.reports.uris import SLOT_BYTES
 from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports, Unreadable
 from clippool.record.doubts import Doubts
 
@@ -140,7 +142,7 @@ class State:
         )
         self.jobs_by_owner: Counter[str | None] = Counter()  # of open jobs
         self.cells_by_owner: Counter[str | None] = Counter()
-        self.expected, self.blobs = Expected(), Blobs()
+        self.expected, self.blobs, self.burst = Expected(), Blobs(), Burst()
         self._fillings: dict[int, Filling] = {}
         self.facts_cache = FactsCache(self.closed, _closed_gate)
         self._lookup = lookup
@@ -213,6 +215,8 @@ class State:
             job.first_vote_in = prepare.version
         if granted := job.register.promise(prepare.ballot):
             job.register.submitted, job.register_changed_at = job.register.submitted or prepare.submitted, now
+        if granted and job.entry:
+            self.burst.note_sealed(job.key, now)
         return granted
 
     def proposal_in(self, job: JobReplica, accept: Accept) -> Proposal | None:
@@ -259,6 +263,7 @@ class State:
 
     def decide(self, decide: Decide, now: float) -> None:
         job, value = self.job(decide.key, now), decide.value
+        self.burst.note_decided(job.key, now)
         if isinstance(value, RedoDecision):
             job.redo(value, now)
         elif isinstance(value, Entry):
@@ -403,6 +408,7 @@ class State:
 
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
+        self.burst.forget(job.key)
         self.expected.discard(job.key)
         self._stop_filling(job.key)
         if job.entry:
@@ -436,6 +442,8 @@ class State:
 
     def reweigh(self, job: JobReplica) -> None:
         """Call now and then for a changed job. It is weighed once its rows or bulk grow by an eighth."""
+        if job.entry and job.table.uris.needs_weighing:
+            self.weigh(job)
         if not (job.entry and self.names.has_extras):
             return
         if job.table.count > job.weighed_count * 9 // 8 or job.bulk.is_stale(job.table.generation):
@@ -451,7 +459,7 @@ class State:
         if entry := job.entry:
             table, cells = job.table, cells_of(entry.stored)
             job.weighed_count = table.count + table.draws.count
-            extra_bytes = table.row_bytes() - table.tables.dtype.itemsize
+            extra_bytes = table.extra_bytes()
             if extra_bytes or table.has_singles:
                 cells = max(cells, cells_in_use(job.spec, table.cells, table.count, extra_bytes))
             if job.bulk.is_stale(table.generation):
@@ -463,6 +471,8 @@ class State:
                 if table.draws.count:
                     cells = max(cells, reported + table.draws.size_bytes * 9 // 8 // CELL_BYTES + 1)
                 table.draws.charge((cells - reported) * CELL_BYTES)
+            table.uris.weighed_bytes = text_bytes = table.uris.size_bytes
+            cells += text_bytes and (text_bytes + SLOT_BYTES * table.count) // CELL_BYTES
             self._charge(job, entry.owner, cells)
 
     def _charge(self, job: JobReplica, owner: str | None, cells: int) -> None:
@@ -487,13 +497,19 @@ class State:
             is_new = not job.entry
             if is_new:
                 self._open(job, copy.entry, now)
+            if len(copy.redos) > len(job.redos):
+                self.burst.forget(job.key)
             job.take_redos(copy.redos[len(job.redos) :], now)
             self.names.add(copy.reports.names)
             job.table.merge(copy.reports, now)
             if self.names.bulky:
                 self.note_sources(job, copy.reports.names)
             job.table.draws.promise(copy.promised)
-            if job.table.cells > job.charged_cells or job.table.draws.outgrows_charge:
+            if (
+                job.table.cells > job.charged_cells
+                or job.table.draws.outgrows_charge
+                or job.table.uris.needs_weighing
+            ):
                 self.weigh(job)
             job.table.outranked.workers.update(memoryview(copy.outranked_workers).cast("Q"))
             job.take_age(copy.age_s, now)

@@ -3,7 +3,7 @@
 import hashlib
 import io
 from collections import ChainMap
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +25,7 @@ from clippool.protocol.reports.names import Introductions
 from clippool.protocol.reports.packing import pack_slice
 from clippool.protocol.reports.reruns import Failed, losses_listed_in
 from clippool.protocol.reports.singles import are_complete, arrived_in, seen_of, shards_of_cells
+from clippool.protocol.reports.uris import Uris
 from clippool.protocol.reports.values import NO_REPORTS, Losses, Reports
 
 
@@ -109,10 +110,23 @@ def taken_over(
     if adds_rollouts and failed and not spec.task:
         chosen, unmarked = with_reruns_marked(old, chosen, failed)
     moved, layout = in_new_cells(spec, old, chosen, adds_rollouts=adds_rollouts), Layout.of(spec)
-    rows, step = moved.array, moved.rows_in(values.SLICE_BYTES)
+    rows, step = moved.array, replace(moved, uris=counted.uris).rows_in(values.SLICE_BYTES)
     arrived = arrived_in(layout, seen_of(layout, rows["shard"])) if layout.per_shard else len(rows)
     moved_slices = (rows[start : start + step] for start in range(0, len(rows), step))
-    return _gathered(moved_slices, moved.names, metrics, arrived, len(rows) > step)._replace(failed=unmarked)
+    uris_of = _moved_uris(counted, before, layout)
+    taken = _gathered(moved_slices, moved.names, metrics, arrived, len(rows) > step, uris_of)
+    return taken._replace(failed=unmarked)
+
+
+def _moved_uris(counted: Reports, before: Layout, layout: Layout) -> Callable[[Rows], bytes]:
+    """Finds the uris of counted rows that have moved to the cells of `layout`."""
+    (held := Uris(before.losses_from)).add(counted.rows, counted.array.itemsize, counted.uris)
+
+    def uris_of(rows: Rows) -> bytes:
+        shards, rollouts = np.divmod(rows["shard"].astype(np.intp) - layout.shards, layout.per_shard or 1)
+        return held.of(rows, before.shards + shards * before.per_shard + rollouts)
+
+    return uris_of
 
 
 def _without_spent(
@@ -142,17 +156,27 @@ def _without_spent(
 
 
 def _gathered(
-    slices: Iterable[Rows], known: Mapping[int, Source], metrics: int, shards: float, is_packed: bool
+    slices: Iterable[Rows],
+    known: Mapping[int, Source],
+    metrics: int,
+    shards: float,
+    is_packed: bool,
+    uris_of: Callable[[Rows], bytes] = lambda rows: b"",
 ) -> TakenOver:
     names, digest, packed, plain = Introductions(known), hashlib.sha256(), [], io.BytesIO()
+    uris = io.BytesIO()
     for rows in slices:
         digest.update(part := rows.tobytes())
+        uris.write(text := uris_of(rows))
         named = names.for_next(rows["worker"])
         if is_packed:
-            packed.append(pack_slice(Reports(part, named, metrics)))
+            packed.append(pack_slice(Reports(part, named, metrics, uris=text)))
         else:
             plain.write(part)
-    reports = Reports() if is_packed else Reports(plain.getvalue(), names.given, metrics)
+    whole = Reports(plain.getvalue(), names.given, metrics, uris=uris.getvalue())
+    for data in whole.after_rows():
+        digest.update(data)
+    reports = Reports() if is_packed else whole
     workers = frozenset(name for source in names.given.values() for name in workers_of(source))
     return TakenOver(reports, packed, digest.digest(), shards, workers)
 

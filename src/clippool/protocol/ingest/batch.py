@@ -18,6 +18,7 @@ from clippool.model import limits
 from clippool.model.provenance import Source, source_key
 from clippool.model.report import Refusal, RefusalCode, packed
 from clippool.model.rows import report_dtype
+from clippool.model.spans import gather_text
 from clippool.protocol._place import split
 from clippool.protocol.ingest.memory import NO_ROOM, needs_room
 from clippool.protocol.ingest.tally import Part, Places, Votes
@@ -27,6 +28,7 @@ from clippool.protocol.placement.partitions import PARTITION_SHIFT, PartitionMap
 from clippool.protocol.reports.bulk import bulk_of
 from clippool.protocol.reports.crowding import FULL, TOO_BULKY, Crowded, are_full, take_no_bulk
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.uris import spans_of, tags_of
 from clippool.protocol.reports.wellformed import malformed, why_malformed
 from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S, TICK_S
 
@@ -127,14 +129,18 @@ class Batch:
         teams: Sequence[int] = (),
         extra_bytes: int = 0,
         are_rollouts: bool = False,
+        uris: bytes = b"",
     ) -> None:
-        self._are_rollouts = are_rollouts
+        self._are_rollouts, self._uris = are_rollouts, uris
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries, self._sent_ns = now, 0, 0
         self.awaited: set[str] = set()  # kept by the sender, for its flow control
         dtype = report_dtype(len(metrics) or 1)
         self._bytes, size = b"".join(chunks), dtype.itemsize
-        self.rows, self.size_bytes = np.frombuffer(self._bytes, dtype), len(self._bytes) + extra_bytes
+        self.rows, self.size_bytes = (
+            np.frombuffer(self._bytes, dtype),
+            len(self._bytes) + extra_bytes + len(uris),
+        )
         self._has_extras = extra_bytes > 0
         counts = [len(chunk) // size for chunk in chunks]
         self._ends, self._name_counts = list(accumulate(counts)), list(name_counts or counts)
@@ -156,6 +162,16 @@ class Batch:
     @cached_property
     def _name_numbers(self) -> Places:
         return np.arange(len(self._names)).repeat(self._name_counts)
+
+    @cached_property
+    def _uri_spans(self) -> tuple[Places, Places]:
+        return spans_of(self.rows, self._uris)
+
+    def _uris_at(self, *runs: Places) -> bytes:
+        if not self._uris or (len(runs) == 1 and len(runs[0]) == len(self.rows)):
+            return self._uris
+        places, (starts, sizes) = np.concatenate(runs), self._uri_spans
+        return gather_text(self._uris, starts.take(places), sizes.take(places))
 
     def frames(self, routes: Routes, now: float, sent_ns: int = 0) -> Iterator[Frame]:
         """Route the unsent rows. Each reducer gets one frame."""
@@ -212,8 +228,9 @@ class Batch:
         self._refuse_unsent(are_full(crowded, self.rows), FULL)
         if self._has_extras:
             self._refuse_unsent(self._are_from(bulk_of) & take_no_bulk(crowded, self.rows), TOO_BULKY)
-        if self._has_extras and without_room and not self._assigned:
+        if (self._has_extras or self._uris) and without_room and not self._assigned:
             is_needy = self._are_from(partial(needs_room, is_rollout=self._are_rollouts, is_assigned=False))
+            is_needy |= tags_of(self.rows) > 0
             keys = np.fromiter(without_room, np.uint64, len(without_room))
             self._refuse_unsent(is_needy & np.isin(self.rows["job"], keys), NO_ROOM)
 
@@ -222,7 +239,8 @@ class Batch:
         places = self._start_of(number) + np.array(indexes)
         rows, keys, teams = self._columns(places, False)
         names = [self._names[at] for at in self._name_numbers.take(places).tolist()]
-        return Append(0, self._stamp, self._metrics, self._assigned, rows, keys, names, False, teams)
+        uris = self._uris_at(places)
+        return Append(0, self._stamp, self._metrics, self._assigned, rows, keys, names, False, teams, 0, uris)
 
     def _are_from(self, test: Callable[[Source], object]) -> NDArray[np.bool_]:
         return np.array([bool(test(one)) for one in self._names]).repeat(self._name_counts)
@@ -238,7 +256,8 @@ class Batch:
     ) -> Iterator[Frame]:
         head, names = (version, self._stamp, self._metrics, self._assigned), self._names
         if len(runs) == 1:
-            part, frame = runs[0][0], Append(*head, rows, keys, names, False, teams, self._sent_ns)
+            uris = self._uris_at((part := runs[0][0]).places)
+            frame = Append(*head, rows, keys, names, False, teams, self._sent_ns, uris)
             yield from ((reducer, [part], frame) for reducer in part.reducers)
             return
         # Each frame lists all of the batch's sources, unless that list would be larger than its rows.
@@ -260,7 +279,8 @@ class Batch:
             own = (rows, keys) if len(some) == len(runs) else (b"".join(row_runs), b"".join(key_runs))
             if is_thin:
                 names = list(map(by_key.__getitem__, dict.fromkeys(memoryview(own[1]).cast("Q"))))
-            frame = Append(*head, *own, names, False, b"".join(team_runs), self._sent_ns)
+            uris = self._uris and self._uris_at(*(part.places for part in parts))
+            frame = Append(*head, *own, names, False, b"".join(team_runs), self._sent_ns, uris)
             yield reducer, list(parts), frame
 
     def _forwards(self, rows: bytes, runs: list[tuple[Part, int, int]]) -> Iterator[Frame]:
@@ -271,8 +291,8 @@ class Batch:
                 counts = np.bincount(self._name_numbers.take(part.places)).tolist()
                 names, teams = list(compress(names, counts)), list(compress(teams, counts))
                 counts = list(filter(None, counts))
-            own = rows[start * size : end * size]
-            frame = Forward(self._metrics, self._assigned, own, names, counts, teams, self._sent_ns)
+            own, uris = rows[start * size : end * size], self._uris_at(part.places)
+            frame = Forward(self._metrics, self._assigned, own, names, counts, teams, self._sent_ns, uris)
             yield part.reducers[0], [part], frame
 
     # Counting votes

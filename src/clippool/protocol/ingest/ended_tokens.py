@@ -4,14 +4,18 @@ Replicas do this, since only they know of every redo at the moment when they tak
 missed the redo drops the report later. See `reports.ended`.
 """
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model.provenance import Provenance, source_key
+from clippool.model.rows import report_dtype
 from clippool.protocol._place import without
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.ingest.validation import Judge
 from clippool.protocol.messages import Ack, Append, Vote
 from clippool.protocol.reports.ended import why_token_ended
+from clippool.protocol.reports.uris import uris_at
 
 
 def refusals_in(replica: Replica, frame: Append) -> dict[int, str]:
@@ -39,7 +43,12 @@ def without_rows(frame: Append, places: list[int]) -> Append:
     rows, workers, teams = (
         one and without(one, count, places) for one in (frame.rows, frame.workers, frame.teams)
     )
-    return replace(frame, rows=rows, workers=workers, teams=teams)
+    uris = frame.uris and take_uris(frame, np.delete(np.arange(count), places))
+    return replace(frame, rows=rows, workers=workers, teams=teams, uris=uris)
+
+
+def take_uris(frame: Append, places: NDArray[np.integer] | list[int]) -> bytes:
+    return uris_at(np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1)), frame.uris, places)
 
 
 def with_refusals(ack: Ack, frame: Append, refusals: dict[int, str]) -> Ack:

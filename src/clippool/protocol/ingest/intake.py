@@ -12,12 +12,13 @@ import numpy as np
 from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
+from clippool.model.provenance import Source, source_key
 from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows, report_dtype
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State, kind_of
 from clippool.protocol.ingest import memory
-from clippool.protocol.ingest.ended_tokens import refusals_in, with_refusals, without_rows
+from clippool.protocol.ingest.ended_tokens import refusals_in, take_uris, with_refusals, without_rows
 from clippool.protocol.ingest.validation import (
     ABSTAIN,
     FEW_ROWS,
@@ -37,6 +38,7 @@ from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import shards_of_cells, starts_with_rollout
 from clippool.protocol.reports.tables import NEVER
+from clippool.protocol.reports.uris import in_sources, tags_of
 from clippool.protocol.reports.values import CONFLICTING, Reports, Unreadable, row_dtype
 
 Places = list[int] | Numbers  # of rows in their frame
@@ -56,9 +58,21 @@ def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> 
     version = NEVER if replaying else frame.version
     wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
     left, conflicting = tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
+    if frame.uris and len(left) < len(frame.workers) // 8:
+        _keep_uris(state, without_rows(frame, left) if left else frame, tables.dtype.itemsize)
     if state.names.bulky:
         memory.note_bulk(state, frame, left)
     return left, conflicting
+
+
+def _keep_uris(state: State, taken: Append, row_bytes: int) -> None:
+    keys, place, jobs = memoryview(taken.rows).cast("Q")[:: row_bytes // 8], (0, 0), set[JobReplica]()
+    while place[0] < len(keys):
+        jobs.add(job := state.jobs[keys[place[0]]])
+        place = job.table.uris.add(taken.rows, row_bytes, taken.uris, place)
+    for job in jobs:
+        job.table.tidy_uris()
+        state.reweigh(job)
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
@@ -122,7 +136,8 @@ def _take_late(replica: Replica, frame: Append, places: list[int]) -> tuple[list
     kind = kind_of(frame.metrics, frame.assigned)
     details, jobs, closed_ms, rows = replica.state.facts_cache.take_late(frame, places, kind, replica.epochs)
     if rows:
-        _keep_late(replica, frame, jobs, closed_ms, rows, len(frame.metrics) or 1)
+        uris = frame.uris and take_uris(frame, list(compress(places, details)))
+        _keep_late(replica, frame, jobs, closed_ms, rows, len(frame.metrics) or 1, uris)
     return details, len(jobs) // 8
 
 
@@ -152,7 +167,8 @@ def _carry_out(
             conflicting += _merge_widened(replica, frame, places, metrics, now)
         else:
             keys, wide = as_kept(frame, places, metrics)
-            _keep_late(replica, frame, keys, times, wide.tobytes(), len(metrics) or 1)
+            uris = take_uris(frame, places)
+            _keep_late(replica, frame, keys, times, wide.tobytes(), len(metrics) or 1, uris)
     if numbers is None:
         return votes, details
     return np.array(votes).take(numbers).tolist(), np.array(details, object).take(numbers).tolist()
@@ -175,6 +191,7 @@ def _merge_widened(
     rows = _widened(take_rows(frame, places), frame.metrics, metrics)
     workers = np.frombuffer(frame.workers, np.uint64).take(places)
     wide = replace(frame, metrics=metrics, rows=rows.tobytes(), workers=workers.tobytes(), teams=b"")
+    wide.uris = take_uris(frame, places)
     refused, differing = merge_frame(replica.state, wide, now, replaying=False)
     if refused:
         raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
@@ -251,8 +268,8 @@ def take_rivals(
             differs[is_folded] = differ_from_folds(facts.spec, counted, rows[is_folded])
         ack.conflicting = sorted([*ack.conflicting, *places[differs].tolist()])
         is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
-        for field in "shard", "worker", "sample":
-            is_new |= rows[field] != held[field]
+        is_new |= (rows["shard"] != held["shard"]) | (rows["sample"] != held["sample"])
+        is_new |= _differ_in_source(frame, places, rows, held)
     elif was_missing.any():
         own = shards_of_cells(Layout.of(facts.spec), rows["shard"]).astype(np.uint32)
         are_partial = facts.are_partial(own) > 0
@@ -267,11 +284,33 @@ def take_rivals(
     elif count := int(is_new.sum()):
         replica.state.names.learn(frame.names)  # they may have been pruned since the frame came
         keys, times = array("Q", [key] * count).tobytes(), array("Q", [facts.closed_ms] * count).tobytes()
-        _keep_late(replica, frame, keys, times, rows[is_new].tobytes(), len(metrics) or 1)
+        _keep_late(
+            replica,
+            frame,
+            keys,
+            times,
+            rows[is_new].tobytes(),
+            len(metrics) or 1,
+            take_uris(frame, places[is_new]),
+        )
         for at in compress(numbers, is_new):
             ack.votes[at] = Vote.RIVAL
         for at in compress(numbers, was_missing):
             ack.votes[at], ack.details[at] = _LATE, f"job {facts.id} closed without this rollout"
+
+
+def _differ_in_source(frame: Append, places: Numbers, rows: Rows, held: Rows) -> NDArray[np.bool_]:
+    """Or in their uris. A held row may have its uri in its source."""
+    tags, held_tags = tags_of(rows), tags_of(held)
+    differs: NDArray[np.bool_] = (rows["worker"] != held["worker"]) | (tags != held_tags)
+    if (may_match := (tags > 0) & (held_tags == 0)).any():
+        own = in_sources(rows[may_match], names_in(frame), take_uris(frame, places[may_match]))[0]
+        differs[may_match] = own["worker"] != held["worker"][may_match]
+    return differs
+
+
+def names_in(frame: Append) -> dict[int, Source]:
+    return dict(zip(map(source_key, frame.names), frame.names, strict=True))
 
 
 def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Places:
@@ -290,13 +329,14 @@ def as_kept(frame: Append, places: Places, metrics: tuple[str, ...]) -> tuple[by
 
 
 def _keep_late(
-    replica: Replica, frame: Append, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int
+    replica: Replica, frame: Append, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int, uris: bytes
 ) -> None:
     """A kept row has its worker's key in place of its job's."""
     workers, names = memoryview(rows).cast("Q")[:: len(rows) // len(jobs)], replica.state.names.by_key
     keys = set(workers) if len(workers) < FEW_ROWS else distinct(np.asarray(workers)).tolist()
     stamps = frame.stamp.to_bytes(8, "little") * (len(jobs) // 8)
-    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in keys}, metrics, stamps))
+    late = Reports(rows, {key: names[key] for key in keys}, metrics, uris=uris).with_uris_in_sources()
+    replica.keep_late(LateRows(jobs, closed_ms, late.rows, dict(late.names), metrics, stamps))
 
 
 def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:

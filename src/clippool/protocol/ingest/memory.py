@@ -27,6 +27,7 @@ from clippool.protocol.job.work import CELL_BYTES, cells_in_use
 from clippool.protocol.messages import Append
 from clippool.protocol.reports.bulk import BULKY_BYTES, bulk_of, unforeseen_bytes
 from clippool.protocol.reports.singles import starts_with_rollout
+from clippool.protocol.reports.uris import tags_of
 
 HARD_LIMIT = 4 / 3  # times `most_cells`
 WATCHED_FROM = 1 / 4  # of `most_cells`. Below it, weighing jobs a few times a second is enough
@@ -77,13 +78,13 @@ def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
         keys = np.array(list(map(source_key, sources)), np.uint64)
         return rows[np.isin(np.frombuffer(frame.workers, np.uint64), keys)]
 
-    if not (names := list(filter(extra_bytes, frame.names))):
+    if not (names := list(filter(extra_bytes, frame.names))) and not frame.uris:
         return []
     rows, is_rollout = _rows_of(frame), starts_with_rollout(frame.rows)
     needy = rows_from(
         one for one in names if needs_room(one, is_rollout=is_rollout, is_assigned=frame.assigned)
     )
-    keys = set(np.unique(needy["job"]).tolist())
+    keys = {*np.unique(needy["job"]).tolist(), *np.unique(rows["job"][tags_of(rows) > 0]).tolist()}
     for key, shard in rows_from(filter(bulk_of, names))[["job", "shard"]].tolist():
         if (job := state.jobs.get(key)) and job.entry and shard < job.spec.shards and job.table.has(shard):
             keys.add(key)

@@ -53,7 +53,7 @@ def as_cells(spec: Spec, reports: Reports, open_as: Cause = AT_CLOSE, *, with_ur
     cells = np.frombuffer(b"".join(part.tobytes() for part in parts), scores.dtype)
     if reports.rows:
         cells = cells.take(cells["shard"].argsort(kind="stable"))
-    return Reports(cells.tobytes(), names, draws.metrics)
+    return Reports(cells.tobytes(), names, draws.metrics, uris=reports.uris)
 
 
 def as_resumed(old: Spec, reports: Reports, without: Container[str]) -> Reports:

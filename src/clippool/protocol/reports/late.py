@@ -1,6 +1,7 @@
 """Reports that arrived after their job closed. They are kept as they came, and sorted when read.
 
-Every rival for a shard is kept, since which one counts depends on the job that takes them over.
+Every rival for a shard is kept, since which one counts depends on the job that takes them over. A late
+rollout's `uri` is kept in its source.
 """
 
 import io
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from clippool.model.provenance import Source
 from clippool.model.rows import Rows
 from clippool.protocol.reports import values
+from clippool.protocol.reports.uris import uris_at
 from clippool.protocol.reports.values import CONFLICTING, Closed, Reports, row_dtype
 
 RANKED_SLICES = 4  # that are put in order at a time
@@ -33,7 +35,7 @@ class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
 
     @classmethod
     def of(cls, key: int, closed_ms: int, reports: Reports) -> "LateRows":
-        count = len(reports.array)
+        count, reports = len(reports.array), reports.with_uris_in_sources()
         jobs, times = key.to_bytes(8, "little") * count, closed_ms.to_bytes(8, "little") * count
         return cls(jobs, times, reports.rows, dict(reports.names), reports.metrics, reports.stamps)
 
@@ -185,10 +187,11 @@ def are_of(late: Reports, shards: Collection[int]) -> NDArray[np.bool_]:
 
 
 def where(late: Reports, is_kept: NDArray[np.bool_]) -> Reports:
-    """Some of the rows, with their stamps and sources."""
+    """Some of the rows, with their stamps, sources and uris."""
     stamps, rows = stamps_of([late]), _taken(late.rows, is_kept.nonzero()[0], late.metrics)
+    uris = uris_at(late.array, late.uris, is_kept)
     names = {key: late.names[key] for key in late.names.keys() & set(rows["worker"].tolist())}
-    return Reports(rows.tobytes(), names, late.metrics, stamps.compress(is_kept).tobytes())
+    return Reports(rows.tobytes(), names, late.metrics, stamps.compress(is_kept).tobytes(), uris=uris)
 
 
 def awaiting(closed: Closed, earliest: int | None) -> Closed:

@@ -1,5 +1,6 @@
 """The rollouts that count in a job, as a team reads them and as a new scheduler needs them."""
 
+from bisect import bisect_left
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
@@ -13,9 +14,11 @@ from clippool.model.rows import Rows, rounded_seconds
 from clippool.model.spec import Spec
 from clippool.protocol.reports.drawn import STILL_RUNNING, draws_between
 from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.singles import Flags, Ints, Ranges, losses_of, shards_of_cells
 from clippool.protocol.reports.unfold import are_listed, sizes_of_reports, unfolded
+from clippool.protocol.reports.uris import decoded, sizes_of, tags_of, text_bytes
 from clippool.protocol.reports.values import CONFLICTING, Reports
 
 
@@ -26,6 +29,19 @@ class Listing(NamedTuple):
     rows: Rows  # as stored. Each one's `worker` is a key of `names`
     names: Mapping[int, Source]
     lost: dict[int, tuple[LostDraw, ...]]  # by number. It also has those of rollouts that are only pending
+    text: bytes = b""  # has the uris that are not in sources
+    uri_starts: Ints = np.zeros(0, np.intp)  # in that, for each row
+
+    def uris(self, part: slice = slice(None)) -> list[str]:
+        rows = self.rows[part]
+        if self.text:
+            found = decoded(self.text, self.uri_starts[: len(self.rows)][part], sizes_of(tags_of(rows)))
+        else:
+            found = [""] * len(rows)
+        keys = distinct(rows["worker"]).tolist()
+        if own := {key: one.uri for key in keys if not isinstance(one := self.names[key], str) and one.uri}:
+            return list(map(own.get, rows["worker"].tolist(), found))
+        return found
 
     @property
     def numbers(self) -> Ints:
@@ -63,19 +79,20 @@ class Listing(NamedTuple):
                 attempt % CONFLICTING,
                 generation,
                 seconds,
-                "" if isinstance(source, str) else source.uri,
+                uri,
                 self.lost.get(number, ()),
                 attempt >= CONFLICTING,
                 is_averaged,
                 token_of(source),
             )
-            for number, own, source, attempt, generation, seconds, is_averaged in zip(
+            for number, own, source, attempt, generation, seconds, uri, is_averaged in zip(
                 self.numbers.tolist(),
                 _with_nones(self.declared_scores).tolist(),
                 map(self.names.__getitem__, rows["worker"].tolist()),
                 rows["attempt"].tolist(),
                 rows["generation"].tolist(),
                 _with_nones(rounded_seconds(self.seconds)).tolist(),
+                self.uris(),
                 self.are_averaged.tolist(),
                 strict=True,
             )
@@ -84,6 +101,18 @@ class Listing(NamedTuple):
 
 def _with_nones(numbers: NDArray[np.floating]) -> NDArray[np.object_]:
     return np.where(numbers == numbers, numbers.astype(object), np.array(None))
+
+
+def _uri_starts(reports: Reports, rows: Rows) -> Ints:
+    """Of these rows, which are in order. Those that have a uri are in the same cells of `reports`."""
+    held = reports.array
+    if not (reports.uris and len(rows)):
+        return np.zeros(len(rows), np.intp)
+    first, end = (bisect_left(held["shard"], cell) for cell in (rows["shard"][0], rows["shard"][-1] + 1))
+    sizes = sizes_of(tags_of(own := held[first:end]))
+    starts = np.append(0, sizes.cumsum()) + text_bytes(held[:first])
+    found: Ints = starts.take(own["shard"].searchsorted(rows["shard"]))
+    return found
 
 
 def listing_of(
@@ -113,7 +142,7 @@ def listing_of(
     rows = ranges.scores
     keys, places = np.unique(rows["worker"], return_inverse=True)
     told = losses_of(spec, ranges, names, keys.tolist(), places)
-    listing = Listing(spec, rows, names, lost := told.by_number)
+    listing = Listing(spec, rows, names, lost := told.by_number, reports.uris, _uri_starts(reports, rows))
     if failed and not spec.seeded:  # as `with_reruns` does for the shard's report
         shards = listing.numbers // layout.per_shard
         are_reruns = have_failed(failed, spec.shards)[shards]
@@ -143,7 +172,7 @@ class SavedRollouts(Mapping[int, list[ReportedRollout]]):
         self._spans = dict(zip(held.tolist(), spans, strict=True))
         columns = rollouts, rows["attempt"] % CONFLICTING, rows["generation"], rows["worker"]
         self._rows = np.rec.fromarrays([*columns, rounded_seconds(listing.seconds)]).view(np.ndarray)
-        self._scores = listing.declared_scores
+        self._scores, self._uris = listing.declared_scores, listing.uris
 
     def __len__(self) -> int:
         return len(self._spans)
@@ -156,8 +185,8 @@ class SavedRollouts(Mapping[int, list[ReportedRollout]]):
 
     def __getitem__(self, shard: int) -> list[ReportedRollout]:
         span, lost, saved = self._spans[shard], dict(self._lost.get(shard, ())), []
-        for (rollout, attempt, generation, key, seconds), scores in zip(
-            self._rows[span].tolist(), self._scores[span].tolist(), strict=True
+        for (rollout, attempt, generation, key, seconds), scores, uri in zip(
+            self._rows[span].tolist(), self._scores[span].tolist(), self._uris(span), strict=True
         ):
             if isinstance(source := self._names[key], str):
                 source = Provenance(source)
@@ -171,7 +200,7 @@ class SavedRollouts(Mapping[int, list[ReportedRollout]]):
                     generation,
                     source.worker,
                     seconds if seconds == seconds else None,
-                    source.uri,
+                    uri,
                     lost.pop(rollout, ()),
                     team=source.teams[0] if source.teams else None,
                     token=source.token,

@@ -51,6 +51,7 @@ from clippool.protocol.reports.recent_counts import RecentCounts
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
 from clippool.protocol.reports.singles import by_rollout, shards_of_cells, starts_with_rollout
+from clippool.protocol.reports.uris import Uris
 from clippool.protocol.reports.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
@@ -427,6 +428,7 @@ class Table:
         "shards",
         "spare_among",
         "tables",
+        "uris",
     )
 
     def __init__(
@@ -442,7 +444,7 @@ class Table:
         self.draws = DrawTable(layout, ranges, tables.runners, tables.draw_gates, handle)
         self.tables, self.key, self.handle, self.base, self.layout = tables, key, handle, base, layout
         self.shards = self.cells = self.room = shards = layout.shards  # it has room for more than are in use
-        self.generation, self.planned = 0, planned
+        self.generation, self.planned, self.uris = 0, planned, Uris(layout.losses_from)
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
         # Set by a redo that `keeps_coverage`, to `job._spare_among`.
@@ -719,9 +721,8 @@ class Table:
         if not (self.spare_among and len(kept := self.kept_for_coverage())):
             return reports
         spare = self.spare_among(self._rows_at(kept), self.seen(), self.short_rows())
-        return replace(
-            reports_of(reports.array[~np.isin(reports.array["shard"], spare)], names), draws=reports.draws
-        )
+        rest = reports.where(~np.isin(reports.array["shard"], spare))
+        return replace(rest, names=names.of(distinct(rest.array["worker"])))
 
     def _rows_at(self, cells: NDArray[np.integer]) -> Rows:
         self._settle()
@@ -812,11 +813,19 @@ class Table:
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if reports.rows:
+            if self.layout.per_shard:
+                self.uris.add(reports.rows, self.tables.dtype.itemsize, reports.uris)
             self._merge(_cells_of(reports), now)
+            self.tidy_uris()
         if reports.draws.rows:
             self.grow_to(self.shards)
             if self.draws.merge(reports.draws):
                 self.tables.note_changes(np.array([self.handle]), now)
+
+    def tidy_uris(self, *, after_redo: bool = False) -> None:
+        """Forget those of the rows that it no longer has, if they may be many."""
+        if self.uris.is_wasteful or (after_redo and self.uris):
+            self.uris.keep_only(self._rows(), self._set_aside(range(self.cells))["row"])
 
     def seal_ages(self, ages: bytes) -> None:
         """Give its snapshot these ages of open draws. Replicas differ in those, so a proposer chooses."""
@@ -899,6 +908,7 @@ class Table:
         tables.gate(self.key)["generation"] = self.generation
         tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
         tables.changed_at[self.handle] = now
+        self.tidy_uris(after_redo=True)
 
     def _cells_in(self, shards: ShardSet, rollouts: ShardSet, reopened: ShardSet) -> ShardSet:
         layout = self.layout
@@ -916,7 +926,7 @@ class Table:
 
     @property
     def _is_small(self) -> bool:
-        return self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
+        return self.count * self.tables.dtype.itemsize + len(self.uris) <= values.SLICE_BYTES
 
     def _pack(self) -> tuple[bytes, NDArray[np.uint64]]:
         """Its rows, and their distinct workers, found while they are warm. One copy serves a whole close."""
@@ -936,13 +946,16 @@ class Table:
         return [slice(start, start + step) for start in range(0, self.cells, step)]
 
     def row_bytes(self) -> int:
-        """The mean size of its reports with their provenance, from an evenly spaced sample."""
-        names, size = self.tables.names, self.tables.dtype.itemsize
-        if not names.has_extras or not self.count:
-            return size
+        """The mean size of its reports with their uris and provenance."""
+        return self.tables.dtype.itemsize + len(self.uris) // (self.count or 1) + self.extra_bytes()
+
+    def extra_bytes(self) -> int:
+        """The mean size of their provenance, from an evenly spaced sample."""
+        if not ((names := self.tables.names).has_extras and self.count):
+            return 0
         shards = self._own(self.tables._seen).nonzero()[0][:: self.count // values.SAMPLED_SOURCES + 1]
         keys = self._own(self.tables._cells).take(shards).view(self.tables.cell_dtype)["row"]["worker"]
-        return size + sum(extra_bytes(names.by_key[key]) for key in keys.tolist()) // len(keys)
+        return sum(extra_bytes(names.by_key[key]) for key in keys.tolist()) // len(keys)
 
     def slices_to_copy(self, start: int = 0) -> list[slice]:
         """Its shards from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
@@ -968,7 +981,7 @@ class Table:
             outranked = self._set_aside(range(self.cells)[part])
             rows = np.frombuffer(rows.tobytes() + outranked["row"].tobytes(), rows.dtype)
             stamps = np.append(stamps, outranked["stamp"])
-        return reports_of(rows, names, stamps.tobytes())
+        return reports_of(rows, names, stamps.tobytes(), self.uris.of(rows))
 
     def copy_parts(
         self, names: Names, parts: Iterable[range], wanted: NDArray[np.bool_] | None = None
@@ -976,7 +989,7 @@ class Table:
         """As `copy`, of several runs of cells."""
         rows = np.concatenate([self._rows(wanted, slice(part.start, part.stop)) for part in parts])
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
-        return reports_of(rows, names, stamps.tobytes())
+        return reports_of(rows, names, stamps.tobytes(), self.uris.of(rows))
 
     def short_rows(self) -> Rows:
         rows = self._rows(self.short())
@@ -1031,7 +1044,10 @@ class Table:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
             rows, workers = self._pack()
-            reports = self._less_spare(Reports(rows, names.of(workers), self.tables.metrics), names)
+            uris = self.uris.of(np.frombuffer(rows, self.tables.dtype))
+            reports = self._less_spare(
+                Reports(rows, names.of(workers), self.tables.metrics, uris=uris), names
+            )
             reports = with_draws(reports, self.draws.sealed()) if self.draws.count else reports
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
@@ -1045,8 +1061,10 @@ class Table:
         self._snapshot, self._packed = _NO_SNAPSHOT, _NOT_PACKED
         edit, digest, workers = self.edit, hashlib.sha256(), []
         packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
-        for part in self.slices():
+        uris = io.BytesIO()
+        for part in self.slices_to_copy() if self.uris else self.slices():
             rows = self._rows(None, part)
+            uris.write(self.uris.of(rows))
             packed.write(raw := rows.view(np.uint8).data)
             digest.update(raw)
             workers.append(distinct(rows["worker"]))
@@ -1060,7 +1078,7 @@ class Table:
                 if self.edit != edit:
                     return
             (named := with_room(named)).update(names.of(keys))
-        reports = Reports(packed.getvalue(), named, self.tables.metrics)
+        reports = Reports(packed.getvalue(), named, self.tables.metrics, uris=uris.getvalue())
         for draws in self.draws.sealed_in_slices() if self.draws.count else ():
             reports = with_draws(reports, draws) if draws else reports
             yield
@@ -1083,9 +1101,11 @@ def with_draws(reports: Reports, draws: Draws) -> Reports:
     return replace(reports, draws=draws) if draws.rows else reports
 
 
-def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
+def reports_of(rows: Rows, names: Names, stamps: bytes = b"", uris: bytes = b"") -> Reports:
     packed = rows.base if isinstance(rows.base, bytes) and len(rows.base) == rows.nbytes else rows.tobytes()
-    return Reports(packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps)
+    return Reports(
+        packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps, uris=uris
+    )
 
 
 def merged(sets: Sequence[Reports], redos: Sequence[RedoDecision] = ()) -> Reports | None:
@@ -1108,4 +1128,9 @@ def _merged_rows(sets: Sequence[Reports], redos: Sequence[RedoDecision]) -> Repo
         bases = (places - shards).compress(differs)
         resolve(held, dtype, cells.compress(differs), bases, [Outdated.by(redos).knowing(names.get)])
     rows, stamps = held.view(dtype)["row"], held.view(dtype)["stamp"].tobytes()
-    return Reports(rows.tobytes(), names_of(rows["worker"], names), sets[0].metrics, stamps)
+    uris = Uris(int(shards.max(initial=0)) + 1)
+    for one in sets:
+        uris.add(one.rows, rows.itemsize, one.uris)
+    return Reports(
+        rows.tobytes(), names_of(rows["worker"], names), sets[0].metrics, stamps, uris=uris.of(rows)
+    )

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
+from numpy.typing import NDArray
 
 from clippool.model.censoring import Redos
 from clippool.model.codec import decode_extra
@@ -24,6 +25,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec, key_of
 from clippool.protocol.reports.many_sources import as_dict
 from clippool.protocol.reports.names import names_of
+from clippool.protocol.reports.uris import in_sources, text_bytes, uris_at
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
 SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
@@ -53,6 +55,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     metrics: int = 1
     stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
     draws: Draws = _NO_DRAWS  # the job's table of draws, or the part of it that goes with these rows
+    uris: bytes = b""  # of exactly these rows. See `uris`
 
     @property
     def array(self) -> Rows:
@@ -65,13 +68,13 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def columns(self) -> tuple[bytes, ...]:
         """All that its digest covers. Sources and runners are covered through their keys."""
-        return self.rows, self.draws.rows, self.draws.scores, self.draws.text
+        return self.rows, self.uris, self.draws.rows, self.draws.scores, self.draws.text
 
     def with_columns(self, columns: Sequence[bytes]) -> "Reports":
-        rows, draw_rows, scores, text = columns
+        rows, uris, draw_rows, scores, text = columns
         draws = Draws(draw_rows, scores, text, self.draws.runners, self.metrics)
         has_draws = any((draw_rows, scores, text, draws.runners))
-        return replace(self, rows=rows, draws=draws if has_draws else _NO_DRAWS)
+        return replace(self, rows=rows, uris=uris, draws=draws if has_draws else _NO_DRAWS)
 
     @property
     def length(self) -> int:
@@ -109,8 +112,34 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
         return sampled * max(len(self.names), SAMPLED_SOURCES) // SAMPLED_SOURCES
 
     def rows_in(self, size_bytes: int) -> int:
-        """How many of its rows take about so many bytes, with their provenance. At least one."""
-        return max(size_bytes * len(self.array) // (len(self.rows) + self._provenance_bytes or 1), 1)
+        """How many of its rows take about so many bytes, with their uris and provenance. At least one."""
+        own_bytes = len(self.rows) + len(self.uris) + self._provenance_bytes
+        return max(size_bytes * len(self.array) // (own_bytes or 1), 1)
+
+    def where(self, is_kept: NDArray[np.bool_]) -> "Reports":
+        """Some of its rows, with their stamps and uris. It keeps all its sources and draws."""
+        rows = self.array
+        return replace(
+            self,
+            rows=rows.view((np.void, rows.itemsize)).compress(is_kept).tobytes(),
+            stamps=self.stamps and np.frombuffer(self.stamps, np.uint64).compress(is_kept).tobytes(),
+            uris=uris_at(rows, self.uris, is_kept),
+        )
+
+    def with_uris_in_sources(self) -> "Reports":
+        if not self.uris:
+            return self
+        rows, names = in_sources(self.array, self.names, self.uris)
+        return replace(self, rows=rows.tobytes(), names=names, uris=b"")
+
+    def runs(self, count: int) -> "Iterator[Reports]":
+        """Its rows, so many at a time, with their stamps and uris, and no names."""
+        rows, size, start = self.array, row_dtype(self.metrics).itemsize, 0
+        for at in range(0, len(rows), count):
+            end = start + text_bytes(rows[at : at + count]) if self.uris else 0
+            own, stamps = self.rows[size * at : size * (at + count)], self.stamps[8 * at : 8 * (at + count)]
+            yield Reports(own, {}, self.metrics, stamps, uris=self.uris[start:end])
+            start = end
 
     def piece(self, start: int) -> "Reports":
         """A slice of one of its `columns`, from that byte of them all on. Only a `Joiner` can read it.
@@ -130,9 +159,8 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     def slices(self) -> "Iterator[Reports]":
         """Its rows and then its draws, about `SLICE_BYTES` at a time, with no names or stamps."""
-        size = row_dtype(self.metrics).itemsize
-        for start in range(0, len(self.rows), step := max(SLICE_BYTES // size, 1) * size):
-            yield Reports(self.rows[start : start + step], {}, self.metrics)
+        bare = replace(self, names={}, stamps=b"")
+        yield from bare.runs(bare.rows_in(SLICE_BYTES))
         for draws in self.draws.slices(SLICE_BYTES):
             yield Reports(metrics=self.metrics, draws=draws)
 
