@@ -13,11 +13,13 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.dispatch.record_keeper import Evidence, Keeper
 from clippool.ledger.record import read_findings
 from clippool.model.errors import Unavailable
 from clippool.model.rows import Rows
+from clippool.protocol.consensus.burst import Patience
 from clippool.protocol.job.job import headline_column
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.values import Closed, Decision, Reports
@@ -28,7 +30,7 @@ from clippool.record.tally import added
 from clippool.reducer.process import Reducer
 
 RECORD_FORMAT = 8  # an earlier release keeps no record, and its looks would know of no doubt
-MIN_GATHER_S, GATHER_S_PER_REDUCER = 0.2, 0.05  # a burst of closes ends first, and keepers get few messages
+MIN_GATHER_S, GATHER_S_PER_REDUCER = 0.2, 0.05  # so that keepers get few messages
 TURN_S, MAX_REST_S = 0.001, 0.5
 TALLY_SHARE = 0.015  # of the reducer's time, at most. Jobs that then find the queue full are left out
 MAX_QUEUED_BYTES = 24 * 2**20
@@ -50,7 +52,7 @@ class Record:
         self._keeper_of, self._is_team = keeper_of, is_team
         self._keeper = Keeper(reducer, keeper_of, self._publish)
         self._closed: deque[tuple[Closed, Reports]] = deque()
-        self._queued_bytes = 0
+        self._queued_bytes, self._patience = 0, Patience(reducer.state.burst)
         reducer.before_voting.append(self._start)
         reducer.driver.on_decided.append(self._on_decided)
         self._peers.handle_extension("evidence", self._on_evidence)
@@ -96,7 +98,7 @@ class Record:
             and held.reports
             and partition_map.known_format >= RECORD_FORMAT
         ):
-            self._closed.append((value, held.reports))
+            self._closed.append((value, replace(held.reports, uris=b"")))
             self._queued_bytes += _size_bytes(value, held.reports)
             self._reducer.tasks.once("tallying", self._tally_all)
 
@@ -106,6 +108,9 @@ class Record:
             await asyncio.sleep(max(MIN_GATHER_S, GATHER_S_PER_REDUCER * len(self._peers.everyone)))
             tallies, names, began_at = defaultdict[str, list[Rows]](list), dict[int, str](), now()
             for _ in range(len(self._closed)):
+                while self._patience.waits(now()):
+                    await asyncio.sleep(MIN_GATHER_S)
+                    began_at = now()
                 if (took_s := now() - began_at) > TURN_S:
                     await asyncio.sleep(min(took_s / TALLY_SHARE, MAX_REST_S))
                     began_at = now()

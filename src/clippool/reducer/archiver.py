@@ -8,6 +8,7 @@ from itertools import takewhile
 
 from clippool.model.errors import Unavailable
 from clippool.model.files import why_unwritable
+from clippool.protocol.consensus.burst import Patience
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Ages, Checkpoint, Copy, encode
 from clippool.protocol.placement.recovery import DiskHistory
@@ -20,6 +21,7 @@ from clippool.reducer.tasks import PAUSE_S, Tasks, resolve, sweep
 
 MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer reports that its disk is too slow
+PUT_OFF_SHARE = 1 / 4  # of the memory for open jobs: what closed ones may hold while they wait for a burst
 SPARE_SEGMENTS = 8  # the log may keep this many, plus three times what its open jobs need
 SEGMENT_BYTES, CELL_BYTES = 16 * 2**20, 64  # about what a segment holds, and what one score takes of it
 GATHER_S = SLOW_TICK_S
@@ -36,6 +38,8 @@ class Archiver:
         self._log, self._archive, self._now = ports.log, ports.archive, ports.clock.now
         self._tasks, self._turn = tasks, asyncio.Lock()
         self._writing_since = self._due_at = math.inf
+        self._archiving, self._reclaiming = Patience(self._state.burst), Patience(self._state.burst)
+        self._put_off_bytes = 0  # that waited for a burst, and not for the disk
         self._rewritten_bytes: dict[int, int] = {}  # by key: what a job's last rewrite took
         self._problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
@@ -49,7 +53,7 @@ class Archiver:
 
     def is_backed_up(self) -> bool:
         """One large job's reports are no sign of a slow disk, so the largest is left out."""
-        return self._waiting_bytes(but_largest=True) > MAX_UNARCHIVED_BYTES
+        return self._waiting_bytes(but_largest=True) > MAX_UNARCHIVED_BYTES + self._put_off_bytes
 
     def _waiting_bytes(self, *, but_largest: bool = False) -> int:
         sizes = [one.size_bytes for one in self._state.unarchived.values()]
@@ -68,16 +72,20 @@ class Archiver:
             yield portion
 
     async def archive_if_due(self) -> None:
-        """Closed jobs wait `GATHER_S`, so that a burst of closes ends first and shares its syncs."""
+        """Closed jobs wait `GATHER_S`, so that they share their syncs, and then for a burst to end."""
         state, now = self._state, self._now()
         state.take_up_mended()
+        is_busy, waiting_bytes = self._archiving.waits(now), self._waiting_bytes()
         if not state.unarchived and not state.late:
-            self._due_at = math.inf
-        elif now >= self._due_at or self._waiting_bytes() > MAX_PUT_BYTES:
+            self._due_at, self._put_off_bytes = math.inf, 0
+        elif now < self._due_at and waiting_bytes <= MAX_PUT_BYTES:
+            self._due_at = min(self._due_at, now + GATHER_S)
+        elif is_busy and waiting_bytes <= PUT_OFF_SHARE * state.most_cells * CELL_BYTES:
+            self._put_off_bytes = waiting_bytes
+        else:
             self._due_at = math.inf
             await self.archive()
-        else:
-            self._due_at = min(self._due_at, now + GATHER_S)
+            self._put_off_bytes = 0
 
     async def archive(self) -> None:
         """On return, the archive has every job that was closed here when the call began."""
@@ -195,6 +203,12 @@ class Archiver:
         }
         scores = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
         return max(scores * CELL_BYTES, state.blobs.logged_bytes, sum(self._rewritten_bytes.values()))
+
+    async def reclaim_if_due(self) -> None:
+        """It waits for a burst, whose jobs it would write in vain, unless some segments must go soon."""
+        is_urgent = self._log.oldest_segment < max(self.first_sound_segment, self._first_clean_segment)
+        if not self._reclaiming.waits(self._now()) or is_urgent:
+            await self.reclaim()
 
     async def reclaim(self) -> None:
         """Rewrite long-open jobs to the log's end, and drop the segments that no job needs."""

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
+from clippool.protocol.consensus.burst import Patience
 from clippool.protocol.messages import Decide
 from clippool.protocol.placement.health import has_lost_quorum
 from clippool.protocol.placement.partitions import Placement, partition_of
@@ -97,6 +98,7 @@ class CatchUp:
         self.unclaimed_run_id = 0
         self._archive.note_expired(self.expired_before_ms())
         archiver.on_bare = self._note_bare
+        self._patience = Patience(driver.replica.state.burst)
         self._archive.on_corrupt = self._on_corrupt
         peers.handle_extension("repair", self._answer_repair)
         peers.handle_extension("news", self._answer_news)
@@ -346,6 +348,8 @@ class CatchUp:
 
     async def _compare_late(self) -> None:
         """Finds the late reports that were missed with no sign of it, such as over one broken link."""
+        while self._patience.waits(self._now()):  # a peer archives before it answers
+            await asyncio.sleep(SLOW_TICK_S)
         if not self._replica.abstains:
             if not self._has_renewed_tags:
                 self._tasks.once("renewing tags", self._renew_tags)

@@ -213,7 +213,7 @@ class Reducer:
         self._beat(0, to_everyone=True)
         tasks.every(TICK_S, self._rejoin.recover_all)
         tasks.every(SLOW_TICK_S / 4, archiver.archive_if_due)
-        tasks.every(SLOW_TICK_S, archiver.reclaim)
+        tasks.every(SLOW_TICK_S, archiver.reclaim_if_due)
         self._catch_up.start()
         self.amender.start()
         tasks.every(SLOW_TICK_S / 2, self._mover.replan)
