@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from clippool.model.provenance import source_key
 from clippool.record.fleet import FleetRecord
 from clippool.record.jobs import tallies_of
+from clippool.record.ran import Ran
 from clippool.scheduler.messages import FIRST_REPLAY
 from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet
@@ -70,7 +71,9 @@ def measure(slots, is_one_seed, seed):
         rows["worker"] = keys = list(map(source_key, sources))
         out, group = frozenset(one.name for one in record.doubted()), np.zeros(len(rows), int)
         by_key = dict(zip(keys, sources, strict=True))
-        for _, tally in tallies_of(rows, by_key, 0, group, str, lambda _, out=out: out, names):
+        for _, tally in tallies_of(
+            rows["values"], Ran.of(rows["worker"], by_key), 0, group, str, lambda _, out=out: out, names
+        ):
             record.add(tally, names.get, job.closed_at)
         doubted, lost = doubted + bool(record.doubted()), lost + sum(len(one.lost) for one in sources)
     return doubted, len(fleet.convictions), replays, lost, fleet.rollouts

@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 import clippool
+from clippool.analysis.audit import verify
 from clippool.dispatch.places import Places
 from clippool.node.local import LocalCluster
 from clippool.protocol.placement.layout import reducers_of
@@ -167,3 +168,23 @@ def test_a_banned_workers_scores_are_run_again(fleet):
 def test_a_worker_without_the_switch_is_told_what_to_do(fleet):
     worker = fleet.workers[fleet.hire(cells="", stderr=subprocess.PIPE, text=True)]
     assert "set CLIPPOOL_CELLS=1" in worker.communicate(timeout=TIMEOUT_S)[1] and worker.returncode
+
+
+def test_a_job_is_read_while_it_runs_and_then_resumed_verified_and_compared(fleet):
+    job, done = fleet.submit(held_from=SHARDS - 1), (SHARDS - 1) * PER_SHARD
+    fleet.hire(), fleet.hire()
+    wait_for(lambda: len(job.rollouts()) == done and len(fleet.starts()) == SHARDS * PER_SHARD)
+    scores = [score(shard, index) for shard in range(SHARDS - 1) for index in range(PER_SHARD)]
+    assert job.peek().provisional_estimate == pytest.approx(sum(scores) / done)
+    assert [one.scores for one in job.explain(0).rollouts] == scores[:PER_SHARD]
+    job.cancel()
+    assert (job.explain(0).report.scores, len(job.reports())) == (scores[:PER_SHARD], SHARDS - 1)
+
+    resumed = fleet.client.submit(secrets.token_hex(8), from_job=job.id)
+    fleet.release()
+    assert sum(fleet.audit(resumed)[1].values()) == PER_SHARD
+    assert len(fleet.starts()) == (SHARDS + 1) * PER_SHARD
+    fleet.audit(again := fleet.submit())
+    for one in resumed, again:
+        assert verify(one.wait(), one.reports()).matches
+    assert fleet.client.compare(resumed.id, again.id).difference == pytest.approx(0, abs=0.05)

@@ -31,6 +31,11 @@ def arguments(rng, name, size, odd_share):
     short_keys = tied - 1 - rng.integers(min(tied, rng.choice([2, 2**32])), size=size)
     return {
         "order_within": [report, short_keys],
+        "searched": [np.sort(short_keys[: size // 2 + 1]), short_keys + rng.integers(-1, 2, size)],
+        "row_moments": [
+            np.tile(floats().clip(-1e50, 1e50), 3)[1:-2] if size > 1 else floats(),
+            max(size - 1, 1),
+        ],
         "parts_of": [report, short_keys],
         "ranks": [report, [floats(), 1.0 * short_keys][rng.integers(2)]],
         "count": [[array, owner, keys][rng.integers(3)]],

@@ -16,6 +16,7 @@ from clippool.model.spec import Spec
 from clippool.record.doubts import Doubted, Doubts, Findings
 from clippool.record.fleet import FleetRecord
 from clippool.record.jobs import tallies_of
+from clippool.record.ran import Ran
 from tests.pooling.hostile_rollouts import SingleCase
 from tests.pooling.worlds import holds
 
@@ -150,7 +151,15 @@ def tallied(job, names, doubted=frozenset(), team_of=lambda _: ""):
         20,
     )
     return dict(
-        tallies_of(rows, dict(enumerate(sources)), 0, np.zeros(len(rows), int), str, lambda _: doubted, names)
+        tallies_of(
+            rows["values"],
+            Ran.of(rows["worker"], dict(enumerate(sources))),
+            0,
+            np.zeros(len(rows), int),
+            str,
+            lambda _: doubted,
+            names,
+        )
     )
 
 

@@ -5,21 +5,28 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from clippool.analysis.audit import verify
+from clippool.analysis.evaluation import Evaluation
 from clippool.model.causes import Cause
 from clippool.model.draws import Runner, Stage
 from clippool.model.job import Failure
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import Spec
+from clippool.model.stop import Goal
+from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.consensus.taking_over import taken_over
-from clippool.protocol.job.outcome import conclude, pool_reports
-from clippool.protocol.reports.drawn import RESUMED
+from clippool.protocol.job.outcome import conclude, folded_at_close, pool_reports, without_unused
+from clippool.protocol.reports.drawn import RESUMED, draws_between
 from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.fold import folded, rows_of_shard
 from clippool.protocol.reports.listing import listing_of
-from clippool.protocol.reports.sources import workers_in
+from clippool.protocol.reports.sources import Folds, for_pooling, workers_in
 from clippool.protocol.reports.values import Reports
+from clippool.record.jobs import tallies_of
 from clippool.reducer.resuming import Resumed
+from clippool.server.answering import Stored
 from clippool.server.explaining import counted_reports
+from clippool.stopping import Scores
 from tests.protocol.drawn import in_cells, random_job, sealed_of, table
 
 SPEC = Spec(2, 60, 0.1, task="t:run", rollouts_per_shard=2, value_range=(0, 1), seed=1)
@@ -138,3 +145,70 @@ def test_a_job_closes_if_its_only_suspect_draws_ran_at_an_earlier_close():
     rows = lost(0, {"cause": Cause.RETRIED, "suspect": 3}), *map(scored, range(8))
     result = conclude(sealed_of(replace(SPEC, shards=4), table(rows)), 3).job.result
     assert (result.estimate, result.redrawn) == (1, {"retried": 1})
+
+
+def test_a_resumed_job_runs_again_what_was_given_up_and_any_shard_with_no_score():
+    given_up = lost(1, ERROR), (1, Stage.SCORED, B, math.nan, None, {})
+    rows = scored(0), *given_up, scored(2, score=None), scored(3, score=None)
+    assert [(one.shard, one.rollout) for one in resumed(rows, [])] == [(0, 0)]
+    assert [one.cause for one in resumed(rows, [scored(1)])[1].lost] == ["error"]
+    assert [one.scores for one in resumed([scored(0), scored(1, score=None)], [])] == [1, None]
+
+
+@pytest.mark.parametrize("left", [{"checkpoints": {1: (1, b"x")}}, {"losses": {1: [LostDraw(0, "error")]}}])
+def test_lost_draws_that_a_cell_cannot_read_make_their_shards_reruns(left):
+    result = conclude(sealed_of(SPEC, table([*map(scored, range(4))]), **left), 3).job.result
+    assert (result.redrawn, list(result.flags["redrawn"])) == ({"retried": 2}, [1])
+
+
+@pytest.mark.parametrize("seed", range(200, 230))
+def test_a_result_verifies_and_compares_with_or_without_a_goal(seed):
+    spec, reports = random_job(seed, most_shards=150)
+    if spec.first_range and seed % 2:
+        spec = replace(spec, stop=Goal(half_width=0.2))
+    closed, plain = (conclude(sealed_of(spec, one), 3) for one in (reports, in_cells(spec, reports)))
+    assert closed.summary_json == plain.summary_json
+    folds = without_unused(closed, folded_at_close(closed, reports))
+    listed = list(counted_reports(spec, folds, 0, spec.shards))
+    assert verify(closed.job, listed).matches
+    if closed.job.status == "final":
+        on_server = Stored(closed, reports, [], {}).evaluation()
+        assert on_server.judged().result == Evaluation.of(closed.job, listed).judged().result
+
+
+@pytest.mark.parametrize("seed", range(300, 310))
+def test_a_look_reads_the_same_from_slices_of_a_job(seed):
+    spec, reports = random_job(seed, most_shards=60)
+
+    def scores_of(first, end):
+        draws = draws_between(reports.draws, first * spec.most_rollouts, end * spec.most_rollouts)
+        rows, _, provenance = for_pooling(spec, replace(reports, draws=draws), only_complete=True)
+        return Scores.of_rows(spec, rows, provenance)
+
+    def pooled(own):
+        columns = {"unscored": own.unscored, "provenance": own.provenance}
+        result = pool_counted(own.shard, own.values, own.worker, str, **columns, **arguments_of(spec))
+        return replace(result, suspect_workers=[]), own.provenance and own.provenance.fingerprint()
+
+    joined = Scores.joined([scores_of(0, 1), scores_of(1, spec.shards)])
+    assert pooled(joined.where(joined.shard > 0))[0] == pooled(scores_of(1, spec.shards))[0]
+    assert pooled(joined) == pooled(scores_of(0, spec.shards))
+
+
+@pytest.mark.parametrize("seed", range(400, 420))
+def test_workers_are_tallied_as_for_the_same_rollouts(seed):
+    spec, reports = random_job(seed, most_shards=60)
+
+    def tallies(stored):
+        values, names = (folds := Folds(spec, stored, only_complete=True)).figures.array["values"], {}
+        at = values[:, -1, 2].nonzero()[0][::-1]
+        found = tallies_of(
+            values[at], folds.ran(at), len(values.T[0]) - 1, at % 2, _fleet_of, lambda _: {"w1"}, names
+        )
+        return {fleet: (own.tobytes(), list(map(names.get, own["worker"].tolist()))) for fleet, own in found}
+
+    assert tallies(reports) == tallies(in_cells(spec, reports))
+
+
+def _fleet_of(team_or_token):
+    return "a" * (team_or_token == "a")

@@ -12,6 +12,7 @@ from clippool.model.report import packed
 from clippool.model.rollouts import Layout, Packer, ReportedRollout
 from clippool.model.scores import summarize_rollouts
 from clippool.model.spec import Metric, Spec
+from clippool.pooling import passes
 from clippool.protocol.consensus.carrying_on import in_new_cells
 from clippool.protocol.job.job import headline_column
 from clippool.protocol.reports import fold
@@ -172,7 +173,10 @@ def test_sums_are_rounded_only_once(rollouts, orders):
     rng = np.random.default_rng(0)
     scales = 10.0 ** rng.uniform(-300, 100, 500) * 10.0 ** rng.uniform(-orders, 0, (rollouts, 500))
     matrix = rng.uniform(rng.choice([-1, 0.9], 500), 1, scales.shape) * scales
-    assert fold._exact_sums(matrix).tolist() == list(map(math.fsum, matrix.T.tolist()))
+    assert passes._exact_sums(matrix).tolist() == (sums := list(map(math.fsum, matrix.T.tolist())))
+    mean, squares, _ = passes.row_moments(matrix.T.ravel(), rollouts)
+    assert mean.tolist() == (np.array(sums) / rollouts).clip(matrix.min(0), matrix.max(0)).tolist()
+    assert squares.tolist() == list(map(math.fsum, np.square(matrix - mean).T.tolist()))
 
 
 def test_rollouts_reach_a_helper_process_whole():

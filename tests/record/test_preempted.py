@@ -6,6 +6,7 @@ import pytest
 from clippool.model.provenance import LostDraw, Provenance, source_key
 from clippool.record.fleet import FleetRecord
 from clippool.record.jobs import tallies_of
+from clippool.record.ran import Ran
 
 pytestmark = pytest.mark.slow
 
@@ -31,7 +32,13 @@ def doubted(rollouts, lengths_s, keeps=1.0):
             sources[key := source_key(source)] = source
             rows[shard] = key, [(passes.mean(), 1, rollouts)]
         for _, tally in tallies_of(
-            rows, sources, 0, np.zeros(SHARDS, int), str, lambda _: frozenset(), names
+            rows["values"],
+            Ran.of(rows["worker"], sources),
+            0,
+            np.zeros(SHARDS, int),
+            str,
+            lambda _: frozenset(),
+            names,
         ):
             record.add(tally, names.get, job)
     return [one.name for one in record.doubted()]

@@ -21,7 +21,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.rows import Rows
 from clippool.protocol.consensus.burst import Patience
 from clippool.protocol.job.job import headline_column
-from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.sources import Folds
 from clippool.protocol.reports.values import Closed, Decision, Reports
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.record.doubts import UNOWNED, Findings
@@ -137,11 +137,11 @@ class Record:
         """
         if closed.summary.status != "final" or (spec := closed.spec).own_scores or spec.from_job:
             return
-        reports = folded(spec, reports, only_complete=True)
-        rows, owner, column = reports.array, closed.summary.owner, headline_column(spec)
+        folds = Folds(spec, reports, only_complete=True)
+        rows, owner, column = folds.figures.array, closed.summary.owner, headline_column(spec)
         at = rows["values"][:, column, 2].nonzero()[0]
         most = MAX_REPORTS
-        if (rollouts := rows["values"][at, column, 2].sum()) > MAX_ROLLOUTS and _has_shared(reports):
+        if (rollouts := rows["values"][at, column, 2].sum()) > MAX_ROLLOUTS and folds.has_shared:
             most = min(most, math.ceil(len(at) * MAX_ROLLOUTS / rollouts))
         if len(at) > most:
             at = np.random.default_rng(closed.closed_ms).choice(at, most, replace=False)
@@ -151,17 +151,15 @@ class Record:
         def fleet_of(token: str) -> str:
             return owner or (token if token and self._is_team(token) else UNOWNED)
 
-        yield from tallies_of(rows, reports.names, column, group, fleet_of, self._doubts.in_job, names)
+        yield from tallies_of(
+            rows["values"], folds.ran(at), column, group, fleet_of, self._doubts.in_job, names
+        )
 
     def _send(self, fleet: str, tally: Rows, names: dict[int, str]) -> None:
         if keeper := self._keeper_of(fleet):
             listed = msgspec.msgpack.encode(list(map(names.__getitem__, tally["worker"].tolist())))
             body = msgspec.msgpack.encode(Evidence(fleet, tally.tobytes(), msgspec.Raw(listed)))
             self._reducer.tasks.spawn(self._peers.call_extension(keeper, "evidence", body))
-
-
-def _has_shared(reports: Reports) -> bool:
-    return any(not isinstance(source, str) and source.ran_by for source in reports.names.values())
 
 
 def _size_bytes(closed: Closed, reports: Reports) -> int:

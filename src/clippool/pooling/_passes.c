@@ -4,6 +4,7 @@
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <float.h>
 #include <stdint.h>
 #include <string.h>
 
@@ -13,7 +14,7 @@
 #define MAX_BUCKET 16
 #define EACH(at, count) for (Py_ssize_t at = 0, end = (count); at < end; at++)
 
-static PyObject *empty, *float64, *int64, *uint64, *boolean, *ndarray, *several;
+static PyObject *empty, *float64, *int64, *uint64, *boolean, *ndarray, *several, *fsum;
 
 typedef struct {
     Py_ssize_t length, most; /* of every array, but for a table */
@@ -61,8 +62,8 @@ static int read_array(Call *call, int at, PyObject *given) {
     return fits;
 }
 
-/* `wanted` has a letter for each argument. Arrays: d float64, l int64, L uint64, * any, and t a table of float64 or
-   bool. x is float64, bool or one float, and is read as d. o is float64, bool or None. f is a float, n a size, and g
+/* `wanted` has a letter for each argument. Arrays: d float64, l int64, L uint64, * any, t a table of float64 or
+   bool, and i one of int64. x is float64, bool or one float, and is read as d. o is float64, bool or None. f is a float, n a size, and g
    a single group. A + before them all allows longer arrays. */
 static int read_arguments(Call *call, const char *wanted, PyObject *const *given, Py_ssize_t count) {
     call->most = *wanted == '+' ? wanted++, INT32_MAX : MAX_LENGTH;
@@ -86,9 +87,9 @@ static int read_arguments(Call *call, const char *wanted, PyObject *const *given
             in->number = PyFloat_AS_DOUBLE(given[at]);
         else if (want == 'f' || !read_array(call, at, given[at]))
             return 0;
-        else if (want == 'x' || want == 't' || want == 'o' ? in->kind != 'd' && in->kind != '?' : want != '*' && in->kind != want)
+        else if (want == 'x' || want == 't' || want == 'o' ? in->kind != 'd' && in->kind != '?' : want != '*' && in->kind != (want == 'i' ? 'l' : want))
             return 0;
-        else if (want != 't') {
+        else if (want != 't' && want != 'i') {
             if (call->length && call->length != in->size)
                 return 0;
             call->length = in->size;
@@ -470,11 +471,77 @@ PASS(ranks, "+ld") {
     return Py_NewRef(call->out[0]);
 }
 
+/* Eight searches go in step, with no branch, so that none waits for another's load. */
+PASS(searched, "+il") {
+    const int64_t *table = call->in[0].ints, *keys = call->in[1].ints;
+    int64_t *found = made(call, call->length, int64);
+    if (!found)
+        return NULL;
+    for (Py_ssize_t first = 0; first < call->length; first += 8) {
+        const Py_ssize_t lanes = call->length - first < 8 ? call->length - first : 8;
+        int64_t own[8], low[8] = {0};
+        EACH(lane, 8) own[lane] = keys[first + (lane < lanes ? lane : 0)];
+        for (int64_t left = call->in[0].size; left > 1; left -= left / 2)
+            EACH(lane, 8) low[lane] += left / 2 & -(int64_t)(table[low[lane] + left / 2 - 1] < own[lane]);
+        EACH(lane, lanes) found[first + lane] = low[lane] + (table[low[lane]] < own[lane]);
+    }
+    return Py_NewRef(call->out[0]);
+}
+
+/* As `_exact_sums`, for values of at most this size. -1 with an error is a failure. */
+static double exact_sum(const double *values, Py_ssize_t count, double largest) {
+    const double room = 4 * (double)(1ULL << (63 - __builtin_clzll(count)));
+    union { double number; uint64_t bits; } high = {larger(largest, DBL_MIN)};
+    high.bits &= 0x7FFULL << 52;
+    const double large = 2 * high.number * room, small = large * room * 0x1p-53;
+    double sums[2] = {0, 0}, left = 0;
+    EACH(at, count) {
+        const double leading = (values[at] + large) - large, rest = values[at] - leading;
+        const double next = (rest + small) - small;
+        sums[0] += leading, sums[1] += next, left += fabs(rest - next);
+    }
+    if (!left)
+        return sums[0] + sums[1];
+    PyObject *all = PyTuple_New(count), *sum = NULL;
+    EACH(at, all ? count : 0) PyTuple_SET_ITEM(all, at, PyFloat_FromDouble(values[at]));
+    if (!PyErr_Occurred())
+        sum = PyObject_CallOneArg(fsum, all);
+    const double found = sum ? PyFloat_AsDouble(sum) : -1;
+    Py_XDECREF(all);
+    Py_XDECREF(sum);
+    return found;
+}
+
+PASS(row_moments, "+dn") {
+    const Py_ssize_t size = call->in[1].size, rows = size && call->length % size == 0 ? call->length / size : 0;
+    double *columns[3], *own = rows ? scratch(call, size * sizeof *own) : NULL;
+    EACH(at, 3) if (!own || !(columns[at] = made(call, rows, float64))) return NULL;
+    EACH(row, rows) {
+        double low = INFINITY, high = -INFINITY, mean = 0, squares = 0;
+        Py_ssize_t n = 0;
+        EACH(at, size) {
+            const double value = own[n] = call->in[0].floats[row * size + at];
+            n += value == value, low = value < low ? value : low, high = value > high ? value : high;
+        }
+        if (n && !PyErr_Occurred()) {
+            if (low < -1e100 || high > 1e100)
+                return NULL;
+            mean = exact_sum(own, n, larger(-low, high)) / n;
+            mean = mean < low ? low : mean > high ? high : mean;
+            EACH(at, n) own[at] = (own[at] - mean) * (own[at] - mean);
+            const double farthest = larger(mean - low, high - mean);
+            squares = exact_sum(own, n, farthest * farthest);
+        }
+        columns[0][row] = mean + 0.0, columns[1][row] = squares, columns[2][row] = n;
+    }
+    return PyErr_Occurred() ? NULL : PyTuple_Pack(3, call->out[0], call->out[1], call->out[2]);
+}
+
 #define METHOD(name) {#name, (PyCFunction)(void *)name, METH_FASTCALL | METH_KEYWORDS, NULL}
 static PyMethodDef methods[] = {
     METHOD(count), METHOD(most), METHOD(total), METHOD(dot), METHOD(sum_by), METHOD(product_by), METHOD(max_by),
     METHOD(picked), METHOD(fade), METHOD(ranked), METHOD(weighed), METHOD(moments), METHOD(order_within),
-    METHOD(parts_of), METHOD(ranks), {NULL},
+    METHOD(parts_of), METHOD(ranks), METHOD(searched), METHOD(row_moments), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_passes", NULL, 0, methods};
 
@@ -484,5 +551,9 @@ PyMODINIT_FUNC PyInit__passes(void) {
     const char *names[] = {"empty", "float64", "int64", "uint64", "bool_", "ndarray"};
     EACH(at, 6) if (!numpy || !(*objects[at] = PyObject_GetAttrString(numpy, names[at]))) return NULL;
     Py_DECREF(numpy);
+    PyObject *math = PyImport_ImportModule("math");
+    if (!math || !(fsum = PyObject_GetAttrString(math, "fsum")))
+        return NULL;
+    Py_DECREF(math);
     return (several = PyUnicode_InternFromString("several")) ? PyModule_Create(&definition) : NULL;
 }

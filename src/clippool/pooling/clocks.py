@@ -41,7 +41,12 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
         runner = runners.of_slot.take(timed.slot)
         if count(is_whole := timed.slot < 0):
             runner = np.where(is_whole, of_part[part], runner)
-        part, _, of_part, size = parts_of(timed.report, runner)
+        slots = stand_ins.rollouts.slots
+        if isinstance(slots.shared, slice) and len(runner) == len(slots.report) and not count(is_whole):
+            part, _, of_part, size = slots.crews.parts  # of the same rollouts, in another order
+            part = part.take(timed.slot)
+        else:
+            part, _, of_part, size = parts_of(timed.report, runner)
     else:
         runner, size = of_part[part], sum_by(part, None, len(of_part))
 

@@ -23,7 +23,7 @@ ROUNDING = 1e-5  # of the scores' mean size: how far their mean may be from the 
 MAX_S = 1e30
 _NO_PLACES, _NONE = np.zeros(0, np.int64), np.zeros(0, bool)
 _CAUSES = sorted((cause.name.lower(), cause.value) for cause in Cause)
-_IS_CENSORING = np.array([cause.name.lower() in CENSORING_CAUSES for cause in Cause])
+IS_CENSORING = np.array([cause.name.lower() in CENSORING_CAUSES for cause in Cause])
 
 
 def values_of(column: Ragged, reports: Mask) -> Any:
@@ -108,7 +108,7 @@ class Draws:
         report, listed = np.arange(len(n)).repeat(lost.sizes), lost.values
         rollout, cause = listed["rollout"].copy(), listed["cause"].astype(np.int64)
         age_s = np.minimum(np.fmax(listed["age_s"], 0.0), MAX_S)
-        is_censored = _IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
+        is_censored = IS_CENSORING[cause] & (age_s > 0)  # an age of 0 was not given
         in_doubt = (listed["cut_short"] | (listed["suspect"] > 0)) & (age_s > 0)
         is_cut_short, has_crashed = is_censored | in_doubt, in_doubt & (cause == Cause.CRASHED.value)
         is_killer = may_have_killed(listed["suspect"], report * 2**32 + rollout, age_s, has_crashed, total(n))
@@ -215,10 +215,10 @@ class Draws:
         A report's slots have none unless they are in the range and add up to its mean `x` and its `n`.
         """
         low, high = value_range or (-MAX_ESTIMATE, MAX_ESTIMATE)
-        given = self._slot_scores[:, self._columns[metric]]
+        given = np.ascontiguousarray(self._slot_scores[:, self._columns[metric]])
         is_scored = (given >= low) & (given <= high)
         if count(is_scored) == len(given):
-            scores, counts = np.ascontiguousarray(given), self.slots
+            scores, counts = given, self.slots
         else:
             scores, counts = np.where(is_scored, given, 0.0), self.sum(is_scored)
         sums = self.sum(scores)

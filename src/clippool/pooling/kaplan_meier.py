@@ -23,7 +23,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.pooling import chain
-from clippool.pooling.passes import picked, sum_by
+from clippool.pooling.passes import picked, searched, sum_by
 from clippool.pooling.reports import TINY, Floats, Ints, Mask, count, total
 
 LAST_SURVIVORS = 4  # among more, an unfair heir takes little
@@ -68,7 +68,8 @@ def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
     """
     at = passes_on.nonzero()[0]
     own = np.append(-1, task[at])
-    end = task.searchsorted(own[1:], "right")
+    last = lasts(task)
+    end = last.take(searched(last, at)) + 1
     share = 1 / np.maximum(end - at - 1, 1)
     factor, inherited, step = np.append(1.0, 1 + share), np.append(0.0, share * is_censored[at]), 1
     while count(is_same := own[step:] == own[:-step]):  # composes the steps of each task, by doubling
@@ -158,8 +159,8 @@ class _Level:
         )
         self.place = self.part.copy()
         self.place[order] += np.arange(len(order))
-        self.start = ascending.searchsorted(length_keys(part, sample.alone_from), "right") + part
-        end = ascending.searchsorted(keys + ~sample.is_censored) + part
+        self.start = searched(ascending, length_keys(part, sample.alone_from) + 1) + part
+        end = searched(ascending, keys + ~sample.is_censored) + part
         self.end, self.first_tied = np.maximum(end, self.start), end[censored]
         self._heirs = (self.end > self.start).nonzero()[0]
         self._ranges = self.start[self._heirs], self.end[self._heirs]
@@ -268,11 +269,15 @@ class Flow:
         """
         sample, claim, left_over = self._sample._replace(value=values), self._claim, self._left_over
         guess, at, levels = if_alone * (left_over > 0), self._heirs.at, self._heirs.levels
-        for stratum in np.unique(sample.stratum[left_over > 0]).tolist():
+        low, high = values.min(), values.max()
+        reach = MAX_BEYOND * (high - low)  # a draw that hung for hours need not have gone on spending
+        for stratum in sorted(set(sample.stratum[left_over > 0].tolist())):
             is_own = sample.stratum == stratum
             lost = is_own & (left_over > 0)
             if count(is_own & (claim > 0) & ~sample.is_censored):
-                guess[lost] = _guesses(sample, is_own & (claim > 0), sample.seconds[lost])
+                guess[lost] = _guesses(
+                    sample, is_own & (claim > 0), sample.seconds[lost], (low - reach, high + reach)
+                )
         guess, value, figures = (
             np.clip(np.clip(guess, *possible), *limits),
             values * ~sample.is_censored,
@@ -291,14 +296,14 @@ class Flow:
         return Passed(value, self._inherited, left_over, guess, influence, *self._for_bound)
 
 
-def _guesses(sample: Longest, is_own: Mask, ages: Floats) -> Floats:
+def _guesses(sample: Longest, is_own: Mask, ages: Floats, ends: Range) -> Floats:
     """The value of the next longer rollout, or past the longest, the value that the tail's trend gives."""
     at = (is_own & ~sample.is_censored).nonzero()[0]
     at = at[in_order(sample.seconds[at])]
     seconds, value, claim = (
         sample.seconds[at].astype(float),
         sample.value[at],
-        (sample.claim * sample.kept)[at],
+        sample.claim[at] * sample.kept[at],
     )
     after = claim[::-1].cumsum()[::-1] - claim
     tail = np.clip(max(TAIL * total(claim), LEAST_TAIL) - after, 0.0, claim)
@@ -308,8 +313,7 @@ def _guesses(sample: Longest, is_own: Mask, ages: Floats) -> Floats:
     length, mean, far_slope, _ = _trend(tail[far], seconds[far], value[far])
     slope = min(max(far_slope, min(slope, 0.0)), max(slope, 0.0)) * min(explained / CLEAR_TREND, 1.0)
     beyond = mean + slope * (ages.astype(float) * _outlasting(sample, is_own, seconds[far[0]]) - length)
-    reach = MAX_BEYOND * np.ptp(sample.value)  # a draw that hung for hours need not have gone on spending
-    beyond = np.clip(beyond, sample.value.min() - reach, sample.value.max() + reach)
+    beyond = np.minimum(np.maximum(beyond, ends[0]), ends[1])
     return np.where(ages > seconds[-1], beyond, value.take(seconds.searchsorted(ages), mode="clip"))
 
 

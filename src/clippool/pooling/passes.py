@@ -4,6 +4,7 @@ For a few thousand reports, a call of numpy costs more than its loop. So the ser
 `_passes.c`, which gives the same bits. The client lacks that module. See journal/3162.
 """
 
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol, TypeVar, cast
@@ -156,3 +157,40 @@ def ranks(report: Ints, values: Floats) -> Floats:
         level, *_, ties = parts_of(report, np.unique(values, return_inverse=True)[1])
     sizes = np.bincount(report)
     return ((2 * ties.cumsum() - ties)[level] - (2 * sizes.cumsum() - sizes)[report]) / sizes[report]
+
+
+@_native
+def searched(ascending: Ints, keys: Ints) -> Ints:
+    return ascending.searchsorted(keys)
+
+
+@_native
+def row_moments(values: Floats, size: int) -> tuple[Floats, Floats, Floats]:
+    """The mean, the sum of squared deviations and the count of each row of this size. NaN is no value.
+
+    Each sum is rounded only once.
+    """
+    values = np.ascontiguousarray(values.reshape(-1, size).T)  # numpy is slow along short rows
+    n = (has := values == values).sum(axis=0, dtype=np.float64)
+    with np.errstate(all="ignore"):
+        mean = _exact_sums(np.where(has, values, 0.0)) / n
+        mean = np.where(n > 0, mean.clip(np.fmin.reduce(values), np.fmax.reduce(values)), 0.0) + 0.0
+        deviations = np.where(has, values - mean, 0.0)
+        return mean, _exact_sums(deviations * deviations), n
+
+
+def _exact_sums(matrix: Floats) -> Floats:
+    """`math.fsum` of each column.
+
+    Adding a large power of two and taking it away again cuts off leading bits, which add up with no rounding.
+    Two such cuts leave nothing of most numbers, and the sum of the two sums is then rounded only once.
+    """
+    room = len(matrix).bit_length() + 1
+    large, sums, rest = np.ldexp(1.0, np.frexp(np.abs(matrix).max(axis=0))[1] + room), 0.0, matrix
+    for power in large, np.ldexp(large, room - 53):
+        leading = (rest + power) - power
+        sums, rest = sums + leading.sum(axis=0), rest - leading
+    found: Floats = np.asarray(sums)
+    is_left = rest.any(axis=0)
+    found[is_left] = list(map(math.fsum, matrix.T[is_left].tolist()))
+    return found

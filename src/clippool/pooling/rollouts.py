@@ -175,6 +175,7 @@ class Rollouts:
     def range_seen(self, among: Mask) -> Range:
         """The range of these reports' means and single scores, as far as the latter are believed."""
         (slot, report, _), x, limit = self.scored, self.reports.x, self.believed(0)
-        single = np.clip(self.by_slot[0][slot], x[report] - limit, x[report] + limit)
-        seen = np.append(x[among], single[among[report]])
+        scores, has_any = self.by_slot[0][slot], among & (self.slots.sizes > 0)
+        ends = (way * max_by(report, way * scores, len(x), -np.inf) for way in (-1.0, 1.0))
+        seen = np.concatenate([x[among], *(np.clip(end, x - limit, x + limit)[has_any] for end in ends)])
         return -most(-seen), most(seen)

@@ -19,7 +19,7 @@ import numpy as np
 from clippool.model.censoring import MIN_AGE_S
 from clippool.pooling.correction import Unknown
 from clippool.pooling.kaplan_meier import lasts, length_keys
-from clippool.pooling.passes import order_within, picked
+from clippool.pooling.passes import order_within, picked, searched
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count
 from clippool.pooling.rollouts import Rollouts, places_of
 
@@ -167,7 +167,7 @@ class StandIns:
     def lost_at_s(self, slot: Ints) -> Floats:
         """The ages of each slot's first lost draw and of its oldest, or 0."""
         lost = self._lost
-        at = lost.slot.searchsorted(slot)
+        at = searched(lost.slot, slot)
         ages = np.array([np.append(own, 0)[at] for own in (lost.first_age_s, lost.age_s)], np.float32)
         return ages * (np.append(lost.slot, -1)[at] == slot)
 

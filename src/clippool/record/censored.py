@@ -5,25 +5,20 @@ then lean to the quick outcome. So each such stand-in is swapped for a draw of t
 the lost one. That is one draw at random and not their mean, since the scores are then ranked.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
 
-from clippool.model.provenance import CENSORING_CAUSES, EVERY_ROLLOUT, Source
+from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.pooling.draws import IS_CENSORING, values_of
+from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import Floats, Ints
 
 
-def uncensored(sources: Sequence[Source], values: Floats, column: int, group: Ints) -> Floats:
+def uncensored(told: Provenances | None, values: Floats, column: int, group: Ints) -> Floats:
     """Each report's score in `column`. `values` has an estimate, precision and n by report and metric."""
     score, _, n = values[:, column].T
-    if not any(
-        one.cause in CENSORING_CAUSES for each in sources for one in getattr(each, "lost", None) or ()
-    ):
+    if not told or not IS_CENSORING[told.lost.values["cause"]].any():
         return score
-    draws = [_draws_of(source, own, column) for source, own in zip(sources, values, strict=True)]
-    report = np.arange(len(draws)).repeat([len(each) for each in draws])
-    is_known = ~np.isnan(table := np.concatenate(draws)).any(axis=1)
-    (drawn, seconds, lost_at), report = table[is_known].T, report[is_known]
+    report, drawn, seconds, lost_at = _draws_of(told, values, column)
     if not len(report):
         return score
     span = 2 * max(seconds.max(), lost_at.max()) + 1  # keeps the groups apart on one axis
@@ -36,18 +31,24 @@ def uncensored(sources: Sequence[Source], values: Floats, column: int, group: In
     return np.where(change == 0, score, (score * n + change) / n)
 
 
-def _draws_of(source: Source, values: Floats, column: int) -> Floats:
-    """For each rollout: its score, its length, and the age at which its first draw was censored, or 0."""
-    if isinstance(source, str) or not (source.scores or len(source.seconds) == 4):
-        return np.zeros((0, 3))
-    draws = np.zeros((len(source.seconds) // 4, 3))
-    scores = (
-        np.frombuffer(source.scores, "<f8")[column :: len(values)] if source.scores else values[column, :1]
+def _draws_of(told: Provenances, values: Floats, column: int) -> tuple[Ints, Floats, Floats, Floats]:
+    """Each timed score's report, value and length, and the age at which its first draw was censored, or 0."""
+    metrics, sizes, lost = values.shape[1], told.seconds.sizes, told.lost.values
+    is_listed = (told.scores.sizes == metrics * sizes) & (sizes > 0)
+    sizes = sizes * (is_listed | ((told.scores.sizes == 0) & (sizes == 1)))
+    report, seconds = np.arange(len(sizes)).repeat(sizes), values_of(told.seconds, sizes > 0).astype(float)
+    drawn = values[:, column, 0].take(report)
+    drawn[is_listed.take(report)] = values_of(told.scores, is_listed)[column::metrics]
+
+    owner, rollout, places = (
+        np.arange(len(sizes)).repeat(told.lost.sizes),
+        lost["rollout"],
+        np.arange(len(lost)),
     )
-    if len(scores) != len(draws):
-        return draws[:0]
-    draws[:, 0], draws[:, 1] = scores, np.frombuffer(source.seconds, "<f4")
-    for lost in reversed(source.lost or ()):
-        rollouts = slice(None) if lost.rollout == EVERY_ROLLOUT else slice(lost.rollout, lost.rollout + 1)
-        draws[rollouts, 2] = lost.age_s * (lost.cause in CENSORING_CAUSES)
-    return draws
+    is_every, first = rollout == EVERY_ROLLOUT, np.full(len(sizes), len(lost))
+    np.minimum.at(first, owner[is_every], places[is_every])
+    is_one, first = ~is_every & (rollout < sizes[owner]), first.take(report)
+    np.minimum.at(first, ((sizes.cumsum() - sizes)[owner] + rollout)[is_one], places[is_one])
+    lost_at = np.append(lost["age_s"] * IS_CENSORING[lost["cause"]], 0.0).take(first)
+    at = (~np.isnan(drawn + seconds + lost_at)).nonzero()[0]
+    return report[at], drawn[at], seconds[at], lost_at[at]

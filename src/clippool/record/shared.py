@@ -5,17 +5,20 @@ rollout's rank, its tally gains T / (2 s) with the weight V / (4 s ** 2), so fou
 report.
 """
 
-from collections.abc import Callable, Sequence
-from itertools import chain
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import CENSORING_CAUSES, Provenance, source_key, teams_of, workers_of
 from clippool.model.rows import Rows
+from clippool.pooling.draws import IS_CENSORING, values_of
+from clippool.pooling.passes import parts_of, sum_by
+from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import Floats, Ints, Mask, count, total
+from clippool.pooling.rollouts import places_of
 from clippool.pooling.shared_shards import MIXED
 from clippool.pooling.within_tasks import Crews, Losses, Shared, WithinTasks, across_job
+from clippool.record.ran import Ran
 from clippool.record.tally import MIN_WORKERS, TALLY, tally_from
 
 ROLLOUTS_PER_REPORT = 4.0
@@ -23,68 +26,53 @@ MIN_INFORMATION = 1.5  # in rollouts. Sandboxes with a name for each rollout wou
 
 
 class SharedReports:
-    """Some reports whose provenance has `ran_by`, and their scores in one `column` of so many `metrics`."""
+    """The reports that say who ran each rollout, and their scores in one `column` of so many `metrics`."""
 
-    def __init__(
-        self, sources: Sequence[Provenance], column: int, metrics: int, fleet_of: Callable[[str], str]
-    ) -> None:
-        """`fleet_of` takes the name of a worker's team or token."""
-        workers = list(chain.from_iterable(map(workers_of, sources)))
-        key_by_name = {name: source_key(name) for name in dict.fromkeys(workers)}
-        self.names = dict(zip(key_by_name.values(), key_by_name, strict=True))
-        teams = list(chain.from_iterable(map(teams_of, sources)))
-        fleet_by_team = {team: fleet_of(team) for team in set(teams)}
-        self.fleets = sorted(set(fleet_by_team.values()))
-        place = {team: self.fleets.index(fleet) for team, fleet in fleet_by_team.items()}
+    def __init__(self, ran: Ran, told: Provenances, column: int, metrics: int) -> None:
+        sizes, lost = ran.of_rollout.sizes, told.lost
+        self._at, report = (is_shared := sizes > 0).nonzero()[0], np.arange(len(sizes)).repeat(sizes)
+        score, seconds = (
+            values_of(told.scores, is_shared)[column::metrics],
+            np.full(len(report), np.nan, "<f4"),
+        )
+        is_timed = is_shared & (told.seconds.sizes == sizes)
+        seconds[is_timed.repeat(sizes)] = values_of(told.seconds, is_timed)
+        self._scored = scored = places_of(score == score)
+        is_used = np.zeros(len(ran.keys), bool)
+        is_used[ran.of_report] = is_used[ran.of_rollout.values[scored]] = True
+        self._keys, number = np.unique(ran.keys[is_used], return_inverse=True)
+        number = number.take(is_used.cumsum() - 1)
+        self._owner, runner = number.take(ran.of_report), number.take(ran.of_rollout.values[scored])
+        self._shared = Shared(
+            Crews(report[scored], runner, seconds[scored]), np.ascontiguousarray(score[scored])
+        )
 
-        crews = np.array([1 + len(one.others) for one in sources])
-        report = np.arange(len(sources)).repeat([len(one.ran_by) // 4 for one in sources])
-        score = np.frombuffer(b"".join(one.scores for one in sources), "<f8")[column::metrics]
-        seconds = np.frombuffer(b"".join(map(_seconds, sources)), "<f4")
-        listed = (
-            np.frombuffer(b"".join(one.ran_by for one in sources), "<u4") + (crews.cumsum() - crews)[report]
-        )
-        self._report, self._score, self._seconds, listed = (
-            own[~np.isnan(score)] for own in (report, score, seconds, listed)
-        )
-        self._key = np.array(list(map(key_by_name.__getitem__, workers)), np.uint64)[listed]
-        self._fleet = np.array(list(map(place.__getitem__, teams)))[listed]
-        self._preempted = sum(draw.cause in CENSORING_CAUSES for one in sources for draw in one.lost or ())
-        self._lost = [len({draw.rollout for draw in one.lost or ()}) for one in sources]
+        listed, owner = values_of(lost, is_shared), self._at.repeat(lost.sizes[self._at])
+        self._preempted = count(IS_CENSORING[listed["cause"]])
+        self._lost = 1.0 * sum_by(parts_of(owner, listed["rollout"] + 1)[1], None, len(sizes))
 
     def tally(
-        self,
-        fleet: str,
-        worker: NDArray[np.uint64],
-        score: Floats,
-        n: Floats,
-        group: Ints,
-        at: Ints,
-        doubted: NDArray[np.uint64],
+        self, in_fleet: Mask, score: Floats, n: Floats, group: Ints, doubted: NDArray[np.uint64]
     ) -> tuple[Rows, Mask]:
         """One fleet's tally, and which reports still speak for the worker that they are charged to.
 
-        The first four arrays are of the job's reports, with an `n` of 0 outside the fleet. The shared reports
-        are `at` these places among them.
+        `in_fleet` is by shared rollout. The next three are by report, with an `n` of 0 outside the fleet.
         """
-        is_own = self._fleet == (self.fleets.index(fleet) if fleet in self.fleets else -1)
-        keys, number = np.unique(np.append(worker, self._key), return_inverse=True)
-        owner, runner, report = number[: len(worker)], number[len(worker) :], at[self._report]
-        whole, speaks = n.copy(), np.ones(len(worker), bool)
+        is_own, keys, owner, at = in_fleet[self._scored], self._keys, self._owner, self._at
+        runner, report = self._shared.runner, self._shared.report
+        whole, speaks = n.copy(), np.ones(len(n), bool)
         whole[at] = 0
         score, weight, group = (
-            np.append(score, self._score),
+            np.append(score, self._shared.score),
             np.append(whole, is_own),
             np.append(group, group[report]),
         )
         means = np.bincount(group, score * weight) / np.maximum(np.bincount(group, weight), 1)
-        across = across_job(number, score - means[group], weight, len(keys))
-
-        lost = np.bincount(at, self._lost, len(worker)) * 1.0
+        across = across_job(np.append(owner, runner), score - means[group], weight, len(keys))
 
         def test_on(chosen: Mask) -> WithinTasks:
-            shared = Shared(Crews(report, runner, self._seconds), self._score).only(chosen)
-            losses = Losses.of(shared, owner, lost, n, len(keys))._replace(preempted=self._preempted)
+            shared = self._shared.only(chosen)
+            losses = Losses.of(shared, owner, self._lost, n, len(keys))._replace(preempted=self._preempted)
             return WithinTasks(shared, keys != 0, across, losses)
 
         # Suspects are measured against all, and the others only against each other.
@@ -107,8 +95,3 @@ class SharedReports:
         )
         skew = abs(total(rank * rank * rank)) / len(rank) / (variance * unit**0.5)
         return tally_from(keys, by_worker(lambda test: test.sums) / unit**0.5, weights / unit, skew), speaks
-
-
-def _seconds(source: Provenance) -> bytes:
-    """A length for each rollout. Bytes of 255 make a NaN."""
-    return source.seconds if len(source.seconds) == len(source.ran_by) else b"\xff" * len(source.ran_by)

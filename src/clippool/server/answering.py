@@ -5,15 +5,13 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from clippool.analysis.compare import Comparison, compare, findings
-from clippool.analysis.evaluation import Evaluation
+from clippool.analysis.evaluation import Counted, Evaluation
 from clippool.analysis.rank import Ranking, rank
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
 from clippool.model.spare_cores import map_on_spare_cores
-from clippool.protocol.job.outcome import folded_at_close, without_unused
-from clippool.protocol.reports.reruns import with_reruns
+from clippool.protocol.job.outcome import scores_at_close
 from clippool.protocol.reports.values import Closed, Reports
-from clippool.server.explaining import counted_reports
 
 MAX_JOBS = 200
 REPORT_S = 3e-6  # about what it takes to read one stored report
@@ -78,10 +76,8 @@ class Stored(NamedTuple):
         closed, job = self.closed, self.closed.job
         if self.rows is None:
             return Evaluation(job, None)
-        spec = closed.spec
-        whole = folded_at_close(closed, self.rows)
-        counted = with_reruns(spec, without_unused(closed, whole), closed.failed)
-        found = Evaluation.of(job, list(counted_reports(spec, counted, 0, len(counted.array))))
+        scores, names, samples = scores_at_close(closed, self.rows)
+        found = Evaluation(job, Counted(scores, names.__getitem__, samples))
         found.doubt(self.doubted)
         found.judged()  # here, where spare cores share the work
         return found

@@ -1,5 +1,7 @@
 """What a job's table of draws says beside its scores: why shards failed, what ran, and with which code."""
 
+from collections.abc import Sequence
+from itertools import chain
 from operator import attrgetter
 
 import numpy as np
@@ -11,7 +13,10 @@ from clippool.model.draws import Draws, Runner, Stage
 from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
 from clippool.protocol.job.notes import Notes
+from clippool.protocol.job.redo_history import voided_losses
 from clippool.protocol.reports.drawn import texts_of
+from clippool.protocol.reports.reruns import Failed, FailedShards
+from clippool.protocol.reports.values import Entry, RedoDecision
 
 _OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
 
@@ -36,6 +41,13 @@ def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[
     (both := Notes()).add(note)
     both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(ran)}))
     return replace(both.total(both.failures.listed()), map_ended=note.map_ended)
+
+
+def with_unread_losses(failed: Failed, entry: Entry, redos: Sequence[RedoDecision]) -> bytes:
+    """A cell reads no checkpoint, nor the losses of reports that were left out. Their shards are reruns."""
+    (shards := FailedShards()).merge(failed)
+    shards.add(chain(entry.checkpoints, *voided_losses(entry, list(redos))))
+    return shards.packed
 
 
 def failures_in(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> list[Failure]:

@@ -15,7 +15,6 @@ from clippool.model.spec import Spec
 from clippool.protocol.job import costs
 from clippool.protocol.job.costs import pooling_s
 from clippool.protocol.job.job_errors import JobErrors
-from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.singles import spread
 from clippool.protocol.reports.sources import for_pooling
@@ -149,7 +148,7 @@ class Looks:
 
     def _slices(self, rule: Rule, shards: int, failed: Failed) -> Iterator[Scores]:
         for part in self._copies(rule.place < shards):
-            rows, _, provenance = for_pooling(rule.spec, folded(rule.spec, part, only_complete=True), failed)
+            rows, _, provenance = for_pooling(rule.spec, part, failed, only_complete=True)
             yield Scores.of_rows(rule.spec, rows, provenance)
 
     def _copies(self, wanted: NDArray[np.bool_]) -> Iterator[Reports]:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
@@ -21,7 +22,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job.checkpoints import left_at_close
-from clippool.protocol.job.drawn_notes import failures_in, with_draws
+from clippool.protocol.job.drawn_notes import failures_in, with_draws, with_unread_losses
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
@@ -29,6 +30,7 @@ from clippool.protocol.job.redo_history import with_losses_left
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.drawn import STILL_RUNNING
 from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_at_close, have_failed
 from clippool.protocol.reports.sources import Folds
@@ -168,6 +170,8 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         note = with_draws(note, stored.draws, failures, folds.runners())
     sealed = sealed._replace(reports=reports, note=note)
     failed = failed_at_close(entry, note, reports)
+    if stored.draws.rows:
+        failed = with_unread_losses(failed, entry, sealed.redos)
     pooled = None if sealed.cause == "cancelled" else _final_result(sealed, folds, failed)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
         return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
@@ -223,6 +227,19 @@ def folded_at_close(closed: Closed, rows: Reports) -> Reports:
     return folded(
         closed.spec, rows, only_complete=is_stopped, as_before_0_13=_took_unfinished_for_small(closed)
     )
+
+
+def scores_at_close(closed: Closed, rows: Reports) -> tuple[Scores, dict[int, str], NDArray[np.uint64]]:
+    """What its result was pooled from, with the names of those workers, and each report's `sample`."""
+    spec, result, is_stopped = closed.spec, closed.job.result, closed.summary.stopped_at is not None
+    folds = Folds(spec, rows, only_complete=is_stopped, as_before_0_13=_took_unfinished_for_small(closed))
+    reports, name_of, provenance = folds.for_pooling(closed.failed)
+    scores, samples = Scores.of_rows(spec, reports, provenance), reports["sample"]
+    if result and result.unused:
+        counts = np.isin(scores.shard, list(result.counted))
+        scores, samples = scores.where(counts), samples[counts]
+    scores = scores._replace(shard=scores.shard.astype(np.int64), unscored=scores.unscored.astype(np.int64))
+    return scores, {key: name_of(key) for key in distinct(scores.worker).tolist()}, samples.copy()
 
 
 def _took_unfinished_for_small(closed: Closed) -> bool:

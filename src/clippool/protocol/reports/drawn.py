@@ -15,6 +15,7 @@ from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import SUSPICIONS, DrawRows, Draws, Stage, text_sizes
 from clippool.model.rows import rounded_seconds
 from clippool.model.spans import Ints
+from clippool.protocol.reports.uris import decoded
 
 # What a draw that is still open is lost to: nothing yet, its job's close, or the close of an earlier job.
 STILL_RUNNING, AT_CLOSE, RESUMED = Cause.NONE, Cause.OVERDUE, Cause.RETRIED
@@ -81,7 +82,11 @@ def draws_between(draws: Draws, first: int, end: int) -> Draws:
     start, stop = (bisect_left(rows["rollout"], number) for number in (first, end))
     if stop - start == len(rows):
         return draws
-    text_from, text_bytes = (int(text_sizes(own).sum()) for own in (rows[:start], rows[start:stop]))
+    text_bytes = int(text_sizes(rows[start:stop]).sum())
+    if start < len(rows) // 2:
+        text_from = int(text_sizes(rows[:start]).sum())
+    else:
+        text_from = len(draws.text) - int(text_sizes(rows[start:]).sum())
     text = draws.text[text_from : text_from + text_bytes]
     scores = draws.score_matrix[start:stop].tobytes()
     return Draws(rows[start:stop].tobytes(), scores, text, draws.runners, draws.metrics)
@@ -92,6 +97,6 @@ def texts_of(draws: Draws, places: Ints, field: str) -> list[str]:
     rows, text = draws.array, draws.text
     ends = text_sizes(rows).cumsum().take(places)
     if field == "uri":
-        ends -= rows["trace_bytes"].take(places)
-    spans = zip((ends - rows[f"{field}_bytes"].take(places)).tolist(), ends.tolist(), strict=True)
-    return [text[start:end].decode(errors="replace") for start, end in spans]
+        ends -= rows["trace_bytes"][places]
+    sizes = rows[f"{field}_bytes"][places].astype(np.intp)
+    return decoded(text, ends - sizes, sizes)

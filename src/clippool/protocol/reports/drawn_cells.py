@@ -1,7 +1,6 @@
 """A job's draws as the cells of single rollouts, for whatever shows them one by one or takes them over."""
 
 from collections.abc import Container, Mapping
-from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -10,14 +9,17 @@ from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.causes import Cause
-from clippool.model.draws import SUSPICIONS, Draws, Runner
+from clippool.model.draws import SUSPICIONS, Draws, Runner, text_sizes
 from clippool.model.provenance import CENSORING_CAUSES, LostDraw, Provenance, Source, source_key
 from clippool.model.rollouts import SCORED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spans import Ints
 from clippool.model.spec import Spec
-from clippool.protocol.reports.drawn import AT_CLOSE, RESUMED, LostRows, drawn_of, texts_of
-from clippool.protocol.reports.singles import Ranges
+from clippool.protocol.reports.crews import cut
+from clippool.protocol.reports.drawn import AT_CLOSE, RESUMED, STILL_RUNNING, LostRows, drawn_of, texts_of
+from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.singles import Ranges, shards_of_cells
+from clippool.protocol.reports.uris import SIZE_MASK, TAG_BIT
 from clippool.protocol.reports.values import Reports, row_dtype
 
 Lists = dict[int, tuple[LostDraw, ...]]  # by the number of their rollout
@@ -57,17 +59,40 @@ def as_cells(spec: Spec, reports: Reports, open_as: Cause = AT_CLOSE, *, with_ur
 
 
 def as_resumed(old: Spec, reports: Reports, without: Container[str]) -> Reports:
-    """The cells that a `from_job` may take over. A left-out worker's rollouts keep the draws lost before."""
+    """The cells that a `from_job` may take over. The rollouts that must run again keep their lost draws.
+
+    Those are a left-out worker's, those that were given up, and those of a shard with no score at all.
+    """
     if not len(rows := (draws := reports.draws).array):
         return reports
+    layout, counted = Layout.of(old), drawn_of(rows).counted
+    own, is_unscored = rows.take(counted), np.isnan(draws.score_matrix.take(counted, axis=0)).all(axis=1)
     left_out = np.array([key for key, one in draws.runners.items() if one.name in without], np.uint64)
-    counted = drawn_of(rows).counted
-    counted = counted[np.isin(rows["runner"].take(counted), left_out)]
-    if len(counted):
-        cut_at = np.full(Layout.of(old).rollouts, len(rows))
-        cut_at[rows["rollout"].take(counted)] = counted
+    is_out = np.isin(own["runner"], left_out) | (is_unscored & np.isnan(own["seconds"]))
+    shards, has_score = own["rollout"] // layout.per_shard, np.zeros(layout.shards, bool)
+    has_score[shards[~is_unscored]] = True
+    has_score[
+        shards_of_cells(layout, reports.array["shard"][reports.array["shard"] < layout.losses_from])
+    ] = True
+    if len(counted := counted[is_out | ~has_score[shards]]):
+        cut_at = np.full(layout.rollouts, len(rows))
+        cut_at[rows["rollout"][counted]] = counted
         draws = draws.take((np.arange(len(rows)) < cut_at.take(rows["rollout"])).nonzero()[0])
     return as_cells(old, replace(reports, draws=draws), RESUMED, with_uris=True)
+
+
+def for_listing(spec: Spec, draws: Draws) -> tuple[Rows, dict[int, Source], Lists, Ints]:
+    """The counted rollouts' cells, their runners, all lost draws so far, and where each `uri` starts.
+
+    A cell's tag has only the size of its `uri`, and its source says nothing of lost draws.
+    """
+    layout, (counted, lost) = Layout.of(spec), drawn_of(rows := draws.array, STILL_RUNNING)
+    cells, sizes = _score_cells(layout, draws, counted), text_sizes(rows)
+    cells["worker"] = keys = rows["runner"][counted]
+    uri_bytes = np.minimum(rows["uri_bytes"][counted], SIZE_MASK)
+    cells["values"].view(np.uint64)[:, 0, 1] = np.uint64(TAG_BIT) | uri_bytes
+    names: dict[int, Source] = {key: source_of(draws.runners[key]) for key in distinct(keys).tolist()}
+    return cells, names, lost_lists(draws, lost, layout.per_shard), (sizes.cumsum() - sizes).take(counted)
 
 
 def lost_lists(draws: Draws, lost: LostRows, per_shard: int) -> Lists:
@@ -81,7 +106,9 @@ def lost_lists(draws: Draws, lost: LostRows, per_shard: int) -> Lists:
         [one or UNSET for one in lost.cut_short.tolist()],
         [SUSPICIONS[one] or UNSET for one in lost.suspect.tolist()],
     )
-    return {number: tuple(next(each) for _ in own) for number, own in groupby(lost.rollout.tolist())}
+    starts = np.diff(lost.rollout, prepend=-1).nonzero()[0]
+    lists = cut(tuple(each), starts, np.append(starts[1:], len(lost.rollout))[: len(starts)])
+    return dict(zip(lost.rollout[starts].tolist(), lists.tolist(), strict=True))
 
 
 def _score_cells(layout: Layout, draws: Draws, counted: Ints) -> Rows:
@@ -116,7 +143,7 @@ def _add_sources(
 
 
 def source_of(runner: Runner) -> Provenance:
-    return Provenance(runner.name, token=runner.token, lost=(), teams=(runner.team,))
+    return Provenance(runner.name, (), runner.token, (), b"", b"", (runner.team,))
 
 
 def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:

@@ -5,6 +5,7 @@ The figures are those that `fold.folded` gives for the same rollouts in cells.
 
 import math
 from collections.abc import Mapping
+from functools import cached_property
 from itertools import compress
 from typing import Any
 
@@ -24,8 +25,7 @@ from clippool.protocol.reports.fold import summaries
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Flags
 from clippool.protocol.reports.values import row_dtype
-
-ROLLOUTS_AT_ONCE = 2**15  # so that the arrays fit the cache
+from clippool.record.ran import Ran
 
 
 def _keys_of(names: list[str]) -> NDArray[np.uint64]:
@@ -95,7 +95,7 @@ class DrawnFold:
         )
         self._lost = lost.only(counts.take(lost.rollout // self._size))
         self._losers = self._fleet.numbers(rows["runner"][self._lost.place])
-        charged = self._charged(numbers.take(starts), ran.take(starts))
+        self._owner = charged = self._charged(numbers.take(starts), ran.take(starts))
         workers = self._fleet.worker_keys
         is_helped = workers.take(ran) != workers.take(charged).repeat(sizes)
         ran[(~is_helped).nonzero()[0]] = NOBODY
@@ -115,11 +115,8 @@ class DrawnFold:
 
     def _figures(self, metrics: int) -> Rows:
         spec, rows = self._spec, np.zeros(len(self._shards), row_dtype(metrics))
-        step = max(ROLLOUTS_AT_ONCE // self._size, 1)
-        for start in range(0, len(rows), step):
-            for column in range(metrics):
-                scores = self._scores[start : start + step, :, column]
-                rows["values"][start : start + step, column] = summaries(scores, 0.0)
+        for column in range(metrics):
+            rows["values"][:, column] = summaries(self._scores[:, :, column])
         first = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
         rows["shard"], rows["unscored"] = self._shards, self._size - rows["values"][:, first, 2]
         return rows
@@ -129,7 +126,19 @@ class DrawnFold:
         return list(compress(self._fleet.runners, self._has_counted.tobytes()))
 
     def name_of(self, key: int) -> str:
-        return self._fleet.names[int((self._fleet.name_keys == np.uint64(key)).argmax())]
+        return self._names[key]
+
+    @cached_property
+    def _names(self) -> dict[int, str]:
+        return dict(zip(self._fleet.name_keys.tolist(), self._fleet.names, strict=True))
+
+    def ran(self) -> Ran:
+        fleet, owner = self._fleet, self._owner
+        tokens, teams = [one.token for one in fleet.runners], [one.team for one in fleet.runners]
+        of_rollout = _ragged(
+            np.where(self._helpers == NOBODY, owner[:, None], self._helpers), self._is_shared
+        )
+        return Ran(fleet.names, fleet.name_keys, tokens, teams, owner, of_rollout, self.provenances(None))
 
     def worker_keys(self) -> bytes:
         """As `sources.worker_keys`."""

@@ -16,6 +16,7 @@ from clippool.model.provenance import Provenance, Source, source_key
 from clippool.model.rollouts import AVERAGED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
+from clippool.pooling.passes import row_moments
 from clippool.protocol.reports.crews import Runners, cut, objects
 from clippool.protocol.reports.drawn import draws_between
 from clippool.protocol.reports.drawn_cells import as_cells
@@ -135,33 +136,11 @@ def with_own_keys(reports: Reports) -> Reports:
     return Reports(rows.tobytes(), dict(zip(own, sources, strict=True)), reports.metrics)
 
 
-def _exact_sums(matrix: Floats) -> Floats:
-    """`math.fsum` of each column.
-
-    Adding a large power of two and taking it away again cuts off leading bits, which add up with no rounding.
-    Two such cuts leave nothing of most numbers, and the sum of the two sums is then rounded only once.
-    """
-    room = len(matrix).bit_length() + 1
-    large, sums, rest = np.ldexp(1.0, np.frexp(np.abs(matrix).max(axis=0))[1] + room), 0.0, matrix
-    for power in large, np.ldexp(large, room - 53):
-        leading = (rest + power) - power
-        sums, rest = sums + leading.sum(axis=0), rest - leading
-    found: Floats = np.asarray(sums)
-    is_left = rest.any(axis=0)
-    found[is_left] = list(map(math.fsum, matrix.T[is_left].tolist()))
-    return found
-
-
-def summaries(scores: Floats, more_squares: Floats | float) -> Floats:
+def summaries(scores: Floats, more_squares: Floats | float = 0.0) -> Floats:
     """The (estimate, precision, n) of each row. NaN is no score."""
-    scores = np.ascontiguousarray(scores.T)  # numpy is slow along short rows
-    has = scores == scores
-    n = has.sum(axis=0, dtype=np.float64)
+    mean, squares, n = row_moments(scores.ravel(), scores.shape[1])
     with np.errstate(all="ignore"):
-        mean = _exact_sums(np.where(has, scores, 0.0)) / n
-        mean = np.where(n > 0, mean.clip(np.fmin.reduce(scores), np.fmax.reduce(scores)), 0.0)
-        deviations = np.where(has, scores - mean, 0.0)
-        squares = _exact_sums(deviations * deviations) + more_squares
+        squares = squares + more_squares
         return np.stack([mean, np.where(squares > 0, n * (n - 1) / squares, np.inf), n], axis=1)
 
 

@@ -13,7 +13,7 @@ from clippool.model.rollouts import AVERAGED, UNSCORED, CountedRollout, Layout, 
 from clippool.model.rows import Rows, rounded_seconds
 from clippool.model.spec import Spec
 from clippool.protocol.reports.drawn import STILL_RUNNING, draws_between
-from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.drawn_cells import as_cells, for_listing
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.singles import Flags, Ints, Ranges, losses_of, shards_of_cells
@@ -124,6 +124,9 @@ def listing_of(
     """
     layout = Layout.of(spec)
     draws = draws_between(reports.draws, first, layout.rollouts if end is None else end)
+    if draws.rows and not (reports.rows or failed):
+        rows, runners, lost, uri_starts = for_listing(spec, draws)
+        return Listing(spec, rows, runners, lost, draws.text, uri_starts)
     names = (reports := as_cells(spec, replace(reports, draws=draws), STILL_RUNNING, with_uris=True)).names
     if not reports.rows:
         return Listing(spec, Reports(metrics=len(spec.metric_names) or 1).array, {}, {})

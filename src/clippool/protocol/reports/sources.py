@@ -12,6 +12,7 @@ from clippool.model.draws import Runner, Stage
 from clippool.model.provenance import Provenance, Source, source_key, worker_of
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
+from clippool.model.spans import Ints
 from clippool.model.spec import Spec
 from clippool.pooling.provenances import Provenances, column_of
 from clippool.protocol.reports.drawn import AT_CLOSE, drawn_of
@@ -22,6 +23,7 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, have_failed, with_reruns
 from clippool.protocol.reports.singles import partial_shards
 from clippool.protocol.reports.values import Reports
+from clippool.record.ran import Ran
 
 
 class ForPooling(NamedTuple):
@@ -34,7 +36,13 @@ class Folds:
     """A job's report for each shard. Draws are folded straight into columns, unless it also has cells."""
 
     def __init__(
-        self, spec: Spec, stored: Reports, open_as: Cause = AT_CLOSE, *, only_complete: bool = False
+        self,
+        spec: Spec,
+        stored: Reports,
+        open_as: Cause = AT_CLOSE,
+        *,
+        only_complete: bool = False,
+        as_before_0_13: bool = False,
     ) -> None:
         self._spec, self._stored, self._drawn = spec, stored, None
         if stored.is_empty:
@@ -43,7 +51,8 @@ class Folds:
             self._drawn = DrawnFold(spec, stored.draws, open_as, only_complete)
             self._reports = Reports(self._drawn.rows.tobytes(), {}, stored.draws.metrics)
         else:
-            self._reports = folded(spec, as_cells(spec, stored, open_as), only_complete=only_complete)
+            cells = as_cells(spec, stored, open_as)
+            self._reports = folded(spec, cells, only_complete=only_complete, as_before_0_13=as_before_0_13)
 
     @property
     def figures(self) -> Reports:
@@ -63,6 +72,20 @@ class Folds:
 
     def worker_keys(self) -> bytes:
         return self._drawn.worker_keys() if self._drawn else worker_keys(self._reports)
+
+    def ran(self, places: Ints) -> Ran:
+        """Of the reports at these places."""
+        if self._drawn:
+            ran = self._drawn.ran()
+            return ran if np.array_equal(places, np.arange(len(ran.of_report))) else ran.only(places)
+        return Ran.of(self._reports.array["worker"][places], self._reports.names)
+
+    @property
+    def has_shared(self) -> bool:
+        """Whether any report may say who ran each of its rollouts."""
+        return bool(self._drawn) or any(
+            not isinstance(one, str) and one.ran_by for one in self._reports.names.values()
+        )
 
     def for_pooling(self, failed: Failed) -> ForPooling:
         """`failed` is the job's `reruns.failed_before`."""
