@@ -1037,8 +1037,13 @@ class Table:
 
     @property
     def has_quick_snapshot(self) -> bool:
-        has_few_draws = self.draws.copy_bytes <= SUMMED_SLICES * values.SLICE_BYTES
-        return self._snapshot[0] == self.edit or (self._is_small and has_few_draws)
+        """Single rollouts and draws mostly share their sources, so a step can take more of them."""
+        if self._snapshot[0] == self.edit:
+            return True
+        if not self.has_singles:
+            return self._is_small
+        size_bytes = self.count * self.tables.dtype.itemsize + len(self.uris) + self.draws.copy_bytes
+        return size_bytes <= SUMMED_SLICES * values.SLICE_BYTES
 
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
         """The reports that a result would count now, and their digest, which the caller may supply."""
