@@ -8,15 +8,18 @@ import secrets
 from typing import get_args
 
 import msgspec
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from clippool.model.cluster import Node
+from clippool.model.draws import Draws, Stage
 from clippool.model.note import Note
 from clippool.protocol.job.comparing import from_bitmap, to_bitmap
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.reports.names import Names
-from clippool.protocol.reports.tables import Table
+from clippool.protocol.reports.tables import Table, with_draws
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.reducer.process import Reducer
@@ -74,6 +77,7 @@ class Cursor(msgspec.Struct, array_like=True):
     nonce: int | None = None
     slices: Slices = {}
     start: int = 0  # the cell to go on from, if the last answer was cut short
+    draws: Slices = {}  # its bitmaps are of the rollouts that have a score and no open draw
 
 
 class ExportOpen(msgspec.Struct, tag="export_open"):
@@ -169,14 +173,21 @@ async def _change(
     is_new = cursor.nonce != entry.nonce
     slices, start = ({}, 0) if is_new else (dict(cursor.slices), cursor.start)
     found, by_others = [], [one.slices for one in others if one.nonce == entry.nonce]
+    drawn, drawn_by_others = (
+        {} if is_new else dict(cursor.draws),
+        [one.draws for one in others if one.nonce == entry.nonce],
+    )
     while start < job.table.cells and room > 0:
-        if (reports := _unsent(job.table, reducer.state.names, start, slices, by_others)).rows:
+        reports = _unsent(job.table, reducer.state.names, start, slices, by_others)
+        if draws := job.table.draws.count and _unsent_draws(job.table, start, drawn, drawn_by_others):
+            reports = with_draws(reports if reports.rows else Reports(metrics=draws.metrics), draws)
+        if not reports.is_empty:
             found.append(reports)
         start, room = start + SLICE_CELLS, room - reports.size_bytes
         await asyncio.sleep(0)
         if reducer.state.jobs.get(job.key) is not job:  # it has closed, and its table is freed
             return None
-    cursor = Cursor(job.key, entry.nonce, slices, start if start < job.table.cells else 0)
+    cursor = Cursor(job.key, entry.nonce, slices, start if start < job.table.cells else 0, drawn)
     return Change(cursor, entry if is_new else None, found, job.redos[:], job.note(with_checkpoints=False))
 
 
@@ -193,3 +204,28 @@ def _unsent(table: Table, names: Names, start: int, slices: Slices, by_others: l
         if xxhash.xxh3_64_intdigest(words.compress(sent[held], axis=0).tobytes()) == sent_hash:
             seen &= ~sent
     return table.copy(names, wanted, part)
+
+
+def _unsent_draws(table: Table, start: int, slices: Slices, by_others: list[Slices]) -> Draws:
+    """Likewise. A rollout that may still change is sent each time, once any of its draws has ended."""
+    draws = table.draws.take(table.drawn_in(slice(start, start + SLICE_CELLS)), with_text=False)
+    rows, first = draws.array, start - table.shards
+    places, stages = rows["rollout"].astype(np.intp) - first, rows["stage"]
+
+    def have(are_such: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        return np.bincount(places[are_such], minlength=SLICE_CELLS) > 0
+
+    def hash_of(rollouts: NDArray[np.bool_]) -> int:
+        own = rollouts.take(places).nonzero()[0]
+        return xxhash.xxh3_64_intdigest(
+            rows.take(own).tobytes() + draws.score_matrix.take(own, axis=0).tobytes()
+        )
+
+    wanted = have(stages != Stage.GRANTED)
+    for bitmap, sent_hash in (one[start] for one in (slices, *by_others) if start in one):
+        if hash_of(sent := from_bitmap(bitmap, SLICE_CELLS)) == sent_hash:
+            wanted &= ~sent
+    if len(rows):
+        are_done = have(stages == Stage.SCORED) & ~have(stages == Stage.GRANTED)
+        slices[start] = to_bitmap(are_done), hash_of(are_done)
+    return table.draws.take(first + wanted.nonzero()[0])

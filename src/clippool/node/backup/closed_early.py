@@ -15,6 +15,7 @@ from clippool.node.admin.operations import Operator
 from clippool.node.backup import histories, interrupted
 from clippool.node.backup.packs import KEPT, Piece, only
 from clippool.node.backup.reach import Reach
+from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.late import stamps_of
 from clippool.protocol.reports.late_failures import failure_row
@@ -34,8 +35,11 @@ def covers(result: CheckedJob, entry: Entry, pieces: list[Piece]) -> bool:
     if closed.is_deleted or (not result.packed.counted and closed.digest != NO_REPORTS):
         return closed.is_deleted
     counted, late = (unpack_reports(one) if one else Reports() for one in result.packed[1:])
+    has_draws, counted = bool(counted.draws.rows), as_cells(entry.spec, counted, with_uris=True)
     held = np.concatenate([_hashes(counted), _hashes(late)])
     cells = np.concatenate([counted.array["shard"], late.array["shard"]])
+    if has_draws:  # a score's cell then has its rollout's lost draws
+        cells = np.append(cells, cells[cells >= layout.shards] + layout.rollouts)
     are_whole = are_complete(layout, seen_of(layout, counted.array["shard"]))
     for own in histories.split(entry, pieces):
         if (shared := _shared_redos(own, closed))[0] < shared[1]:
@@ -75,7 +79,7 @@ async def add_late(
         return None
     if interrupted.lacks_a_redo(pieces):
         return False
-    counted = unpack_reports(job.counted) if job.counted else Reports()
+    counted = as_cells(entry.spec, unpack_reports(job.counted), with_uris=True) if job.counted else Reports()
     late, has_every_redo = list[Reports](), True
     for own in histories.split(entry, pieces):
         shared, saved = _shared_redos(own, closed)

@@ -16,6 +16,13 @@ from clippool.model.note import Note
 from clippool.model.provenance import worker_of, workers_of
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
+from clippool.node.backup.open_draws import (
+    are_scored_by,
+    draw_hashes,
+    in_cells,
+    only_draws,
+    with_first_scores,
+)
 from clippool.node.backup.packs import Piece, Standing, only
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.verdicts import kept_out
@@ -53,12 +60,13 @@ def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
         return [pieces]
     parted_after = len(frozenset.intersection(*whole)) - 1
     reports = [(one, unpack_reports(one.value)) for one in pieces if one.kind == "reports"]
-    early = [(one.at_ms, only(some, some.array["generation"] <= parted_after)) for one, some in reports]
+    early = [(one.at_ms, _of_generations(some, 0, parted_after)) for one, some in reports]
     for own in whole[1:]:
         later_marks = own - whole[0]
         until_ms = max(one.at_ms for one in pieces if marks.get(one.value) in later_marks)
         seen = [some for at_ms, some in early if at_ms <= until_ms]
-        hashes = np.concatenate([np.zeros(0, np.uint64), *(row_hashes(some.array) for some in seen)])
+        each = (one for some in seen for one in (row_hashes(some.array), draw_hashes(some.draws)))
+        hashes = np.concatenate([np.zeros(0, np.uint64), *each])
         redone = kept_out([one for one in led_to[own] if one.request][parted_after:])
         early = [(at_ms, _without(some, hashes, redone)) for at_ms, some in early if at_ms > until_ms]
         early += [(0, some) for some in standing_reports(entry, led_to[own], seen)]
@@ -68,11 +76,17 @@ def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
             yield reports[0][0]._replace(redos=0, value=pack_reports(some, with_stamps=True))
         for piece, some in reports:
             if piece.replica in own or not any(piece.replica in other for other in whole):
-                later = only(some, some.array["generation"] > parted_after)
+                later = _of_generations(some, parted_after + 1)
                 yield piece._replace(value=pack_reports(later, with_stamps=True))
         yield from (one for one in pieces if one.kind == "entry" or marks.get(one.value) in own)
 
     return [sorted(pieces_of(own), key=lambda one: one.at_ms) for own in reversed(whole)]
+
+
+def _of_generations(reports: Reports, first: int, last: float = math.inf) -> Reports:
+    of_rows, of_draws = reports.array["generation"], reports.draws.array["generation"]
+    reports = only(reports, (of_rows >= first) & (of_rows <= last))
+    return only_draws(reports, (of_draws >= first) & (of_draws <= last))
 
 
 def _without(reports: Reports, hashes: Keys, workers: Collection[str]) -> Reports:
@@ -80,6 +94,8 @@ def _without(reports: Reports, hashes: Keys, workers: Collection[str]) -> Report
     names = reports.names.items()
     keys = [key for key, one in names if worker_of(one) in workers]
     are_theirs = np.isin(reports.array["worker"], np.array(keys, np.uint64))
+    draws = reports.draws
+    reports = only_draws(reports, ~are_scored_by(draws, workers) & ~np.isin(draw_hashes(draws), hashes))
     return only(reports, ~are_theirs & ~np.isin(row_hashes(reports.array), hashes))
 
 
@@ -103,14 +119,17 @@ def reports_in(
             # A replica that hears of the redo late may have taken later ones, which can count.
             if ns := max(until.get(name, 0) for name in workers_of(source)):
                 are_void |= (rows["worker"] == key) & (stamps_of([reports]) < ns)
+        reports = only_draws(reports, ~are_scored_by(reports.draws, until))
         yield only(reports, ~are_void | (rows["shard"] >= losses_from))
 
 
 def standing_reports(entry: Entry, redos: list[RedoDecision], reports: Iterable[Reports]) -> list[Reports]:
-    """In slices, those that a replica keeps after these redos."""
+    """In slices, those that a replica keeps after these redos. Draws come as cells."""
     state, key = State(lambda key: None), key_of(entry.id)
     job = state.merge(Copy(key, entry, redos, Reports(), Note(), 0), 0)
-    for some in reports:
+    for some in with_first_scores(reports):
         state.merge(Copy(key, entry, [], some, Note(), 0), 0)
+    if job.table.draws.count:
+        return [some for some in in_cells(entry.spec, job.table) if some.rows]
     slices = (slice(at, at + SLICE_CELLS) for at in range(0, job.table.cells, SLICE_CELLS))
     return [some for part in slices if (some := job.table.copy(state.names, part=part)).rows]

@@ -20,6 +20,7 @@ from clippool.model.provenance import LostDraw, Provenance, source_key
 from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
 from clippool.model.spec import Spec
 from clippool.node.backup import histories
+from clippool.node.backup.open_draws import with_first_scores
 from clippool.node.backup.packs import KEPT, Piece, Standing
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
@@ -74,7 +75,8 @@ def _merged(state: State, entry: Entry, pieces: list[Piece]) -> JobReplica:
     for redos, note in standings_in(pieces):
         state.merge(Copy(key, entry, redos, Reports(), note, 0), 0)
     least = max(one.redos for one in pieces) * lacks_a_redo(pieces)  # any earlier report may be void
-    for reports in histories.reports_in(entry, (one for one in pieces if one.redos >= least), job.redos):
+    sets = histories.reports_in(entry, (one for one in pieces if one.redos >= least), job.redos)
+    for reports in with_first_scores(sets):
         state.merge(Copy(key, entry, [], reports, Note(), 0), 0)
     return job
 
@@ -98,7 +100,7 @@ def close_all(jobs: Iterable[list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
 
 def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJob:
     are_unknown = ~job.table.are_complete()
-    layout, seen = job.table.layout, job.table.seen()
+    layout, seen = job.table.layout, job.table.seen_or_drawn()
     if job.spec.task and job.spec.planned_rollouts and job.table.has_singles:
         # Our scheduler adds a shard's failure to its rollouts' losses, so it gets only one of them.
         _lose_rollouts(job, names, (partial := are_partial(layout, seen))[:, None])
@@ -139,7 +141,7 @@ def _as_first_draws(spec: Spec, reports: Reports, shards: Flags) -> Reports:
 def _lose_rollouts(job: JobReplica, names: Names, which: Flags) -> None:
     """Add a lost draw to each of these rollouts, by shard and index, that has no score."""
     table, layout = job.table, job.table.layout
-    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, table.seen())[0] & which)
+    cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, table.seen_or_drawn())[0] & which)
     pending = table.copy(names, part=slice(layout.losses_from, None))
     sources = np.zeros(layout.cells, np.uint64)
     sources[pending.array["shard"]] = pending.array["worker"]

@@ -22,6 +22,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.node.backup import packs
 from clippool.node.backup.histories import mark_of, marks_of
+from clippool.node.backup.open_draws import draw_hashes, only_draws
 from clippool.node.backup.packs import KEPT, PACK_BYTES, SPARE, Identity, Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
@@ -95,8 +96,20 @@ class _Rows:
 
     def __init__(self) -> None:
         self.hashes: Keys = np.zeros(0, np.uint64)  # of each cell's latest row
+        self._draws: Keys = np.zeros(0, np.uint64)  # of every draw's rows, ascending
 
     def take_new(self, reports: Reports) -> Reports:
+        reports = self._new_draws(reports) if reports.draws.rows else reports
+        return self._new_rows(reports) if reports.rows else reports
+
+    def _new_draws(self, reports: Reports) -> Reports:
+        hashes = draw_hashes(reports.draws)
+        is_new = self._draws.searchsorted(hashes) == self._draws.searchsorted(hashes, "right")
+        new = np.sort(hashes[is_new])
+        self._draws = np.insert(self._draws, self._draws.searchsorted(new), new)
+        return only_draws(reports, is_new)
+
+    def _new_rows(self, reports: Reports) -> Reports:
         rows = reports.array
         hashes, cells = row_hashes(rows), rows["shard"]
         self.hashes = padded(self.hashes, int(cells.max()) + 1)
@@ -277,7 +290,7 @@ class OpenSaver:
             job.spare_redos = redos
             self._take_standing(blank._replace(replica=SPARE, redos=redos), (change.redos[:redos], Note()))
         for new in map(self._rows[blank[:2]].take_new, change.reports):
-            if new.rows:
+            if not new.is_empty:
                 value = pack_reports(new, with_stamps=True)
                 self._unsaved.append(
                     blank._replace(kind="reports", replica=mark_of(change.redos), value=value)

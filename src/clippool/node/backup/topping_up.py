@@ -5,10 +5,12 @@ The series' pieces are a replica's copies, and are merged as those are.
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.cluster import Node
@@ -59,7 +61,7 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     if interrupted.lacks_a_redo(pieces):
         return False
     steps, standings = shared_steps(saved, latest), interrupted.standings_in(pieces)
-    sent = histories.reports_in(entry, pieces, [*saved, *latest[steps:]], len(saved))
+    sent = list(histories.reports_in(entry, pieces, [*saved, *latest[steps:]], len(saved)))
     reports = histories.standing_reports(entry, saved, sent)
     asked = [one for _, note in standings for one in note.redos]
     if steps in (len(saved), len(latest)):
@@ -73,12 +75,14 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
         if workers := sorted(set(kept_out(saved[steps:])).difference(kept_out(latest[steps:]))):
             asked.append(RedoRequest(f"restored {histories.mark_of(saved)}", workers=workers))
     redos = max(saved[:steps], latest, key=len)
+    if any(some.draws.rows for some in sent):
+        reports = await _less_held(operator, holders, placement.quorum, entry, redos, reports)
     if entry.spec.task and (new := await _new_scores(operator, holders, entry, redos, reports)):
         if now.map.known_format < FORGOTTEN_FORMAT:
             return False
         # They are of the draws that ended first, and the record of the others' starts is lost.
         rows = ((one.at_ms, unpack_reports(one.value)) for one in pieces if one.kind == "reports")
-        last_ms = max(at_ms for at_ms, some in rows if not new.isdisjoint(_scores_in(entry, some)))
+        last_ms = max(at_ms for at_ms, some in rows if _has_any(entry, some, new))
         forgotten = as_forgotten(entry.spec, interrupted.may_have_run(entry, pieces, last_ms))
         await merge(Copy(key, entry, [], Reports(), Note(failed=forgotten), 0))
     for copy in _copies(entry, standings, reports, saved[:steps], asked):
@@ -93,8 +97,52 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
 
 
 def _scores_in(entry: Entry, some: Reports) -> set[tuple[int, bytes]]:
-    rows = some.array[some.array["shard"] < Layout.of(entry.spec).losses_from]
-    return {(int(row["shard"]), row["values"].tobytes()) for row in rows}
+    return set(_contents(only(some, some.array["shard"] < Layout.of(entry.spec).losses_from)))
+
+
+def _has_any(entry: Entry, saved: Reports, scores: set[tuple[int, bytes]]) -> bool:
+    drawn = (saved.draws.array["rollout"] + entry.spec.shards).tolist()
+    return not (
+        scores.isdisjoint(_scores_in(entry, saved)) and {cell for cell, _ in scores}.isdisjoint(drawn)
+    )
+
+
+async def _exported(operator: Operator, node: Node, index: int, entry: Entry) -> AsyncIterator[Reports]:
+    """What that replica has of the job, until it fails to answer."""
+    cursor: Cursor | None = Cursor(key_of(entry.id))
+    with suppress(Unavailable):
+        while cursor:
+            [change] = await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None])
+            for some in change.reports if change else ():
+                yield some
+            cursor = change.cursor if change and change.cursor.start else None
+
+
+def _contents(some: Reports) -> list[tuple[int, bytes]]:
+    return [(int(row["shard"]), row["values"].tobytes()) for row in some.array]
+
+
+async def _less_held(
+    operator: Operator,
+    holders: list[tuple[Node, int]],
+    quorum: int,
+    entry: Entry,
+    redos: list[RedoDecision],
+    reports: list[Reports],
+) -> list[Reports]:
+    """Less the cells that a quorum has as draws. A second list of lost draws would be added to those."""
+    layout, held, listed = Layout.of(entry.spec), Counter[tuple[int, bytes]](), set[int]()
+    for node, index in holders:
+        exported = [some async for some in _exported(operator, node, index, entry)]
+        for some in histories.standing_reports(entry, redos, exported):
+            held.update(_contents(some))
+            cells = some.array["shard"][some.array["shard"] >= layout.shards]
+            listed.update((layout.losses_from + (cells - layout.shards) % layout.rollouts).tolist())
+    kept = (
+        only(some, np.array([held[one] < quorum and one[0] not in listed for one in _contents(some)], bool))
+        for some in reports
+    )
+    return [some for some in kept if some.rows]
 
 
 async def _new_scores(
@@ -108,12 +156,9 @@ async def _new_scores(
     scores_in = partial(_scores_in, entry)
     new = set[tuple[int, bytes]]().union(*map(scores_in, histories.standing_reports(entry, redos, reports)))
     for node, index in holders:
-        cursor: Cursor | None = Cursor(key_of(entry.id))
-        with suppress(Unavailable):
-            while new and cursor:
-                [change] = await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None])
-                new.difference_update(*map(scores_in, change.reports if change else ()))
-                cursor = change.cursor if change and change.cursor.start else None
+        if new:
+            async for some in _exported(operator, node, index, entry):
+                new -= scores_in(some)
     return new
 
 
