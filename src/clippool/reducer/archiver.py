@@ -202,7 +202,11 @@ class Archiver:
             if key in state.jobs or key in state.aside
         }
         scores = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
-        return max(scores * CELL_BYTES, state.blobs.logged_bytes, sum(self._rewritten_bytes.values()))
+        return max(
+            scores * CELL_BYTES + state.draw_bytes,
+            state.blobs.logged_bytes,
+            sum(self._rewritten_bytes.values()),
+        )
 
     async def reclaim_if_due(self) -> None:
         """It waits for a burst, whose jobs it would write in vain, unless some segments must go soon."""
