@@ -4,8 +4,8 @@ python -m benchmarks.closing_draws [WORD ...] [--cells] [--seed N]
 
 Any worker runs each rollout, failures take three times as long, and about a tenth of the draws are preempted.
 Each figure is the median CPU time for one job, in ms. A close is all that a reducer does to turn sealed rows
-into an encoded result. With --cells, the same rollouts are also closed from cells, as the SDK saves them.
-The digest is of the result, which a change for speed alone must not alter.
+into an encoded result, and an export packs every page of rollouts. With --cells, the same rollouts are also
+closed from cells, as the SDK saves them. The digest is of the result, which speed work must not alter.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import hashlib
 import sys
 import time
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -22,15 +23,18 @@ from clippool.model.note import Note
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.job.outcome import Sealed, conclude, pool_reports
 from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.listing import listing_of
 from clippool.protocol.reports.values import Entry, Reports
 from clippool.server.main import _keep_heap_warm
+from clippool.server.rollout_reads import _packed
+from clippool.wire.rollouts import PAGE_ROLLOUTS
 
 URI = b"s3://transcripts/job/0000/00.json"
 
 
 @dataclass(frozen=True)
 class Shape:
-    budget_ms: float  # for a close, on a quiet core of an AMD EPYC
+    budget_ms: float  # for a close, on one core of an AMD EPYC
     shards: int = 2000
     per_shard: int = 20
     workers: int = 600
@@ -89,24 +93,24 @@ class Shape:
 
 
 SHAPES = {
-    "400": Shape(99, 100, 4),
-    "40,000": Shape(99),
-    "40,000, none lost": Shape(99, life_s=1e12),
-    "40,000, a worker a shard": Shape(99, is_dealt=False),
-    "40,000, 10,000 workers": Shape(99, workers=10_000),
-    "40,000, 4 a shard": Shape(99, 10_000, 4),
-    "40,000, 3 broken": Shape(99, broken=3),
-    "40,000, 8 metrics, 50 groups": Shape(999, metrics=8, groups=50),
-    "1,000,000": Shape(9999, 50_000, workers=10_000),
+    "400": Shape(5, 100, 4),
+    "40,000": Shape(16),
+    "40,000, none lost": Shape(16, life_s=1e12),
+    "40,000, a worker a shard": Shape(16, is_dealt=False),
+    "40,000, 10,000 workers": Shape(25, workers=10_000),
+    "40,000, 4 a shard": Shape(50, 10_000, 4),
+    "40,000, 3 broken": Shape(120, broken=3),
+    "40,000, 8 metrics, 50 groups": Shape(120, metrics=8, groups=50),
+    "1,000,000": Shape(1000, 50_000, workers=10_000),
 }
 
 
 def median_ms(call):
     times = []
     while len(times) < 3 or (sum(times) < 1 and len(times) < 101):
-        began = time.process_time()
+        began = time.thread_time()
         call()
-        times.append(time.process_time() - began)
+        times.append(time.thread_time() - began)
     return 1e3 * float(np.median(times))
 
 
@@ -117,7 +121,8 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     options, is_over = parser.parse_args(), False
     _keep_heap_warm()  # as a reducer does
-    print(f"{'Rollouts':30} {'Budget':>7} {'Close':>7} {'Peek':>7} {'Cells' * options.cells:>7}  Digest")
+    columns = "Budget", "Close", "Peek", "Export", *["Cells"] * options.cells
+    print(f"{'Rollouts':30}", *(f"{name:>7}" for name in columns), " Digest")
     for name, shape in SHAPES.items():
         if all(word in name for word in options.words):
             is_over |= measure(name, shape, options) > shape.budget_ms
@@ -125,17 +130,19 @@ def main():
 
 
 def measure(name, shape, options):
-    sealed, cells = shape.sealed(np.random.default_rng(options.seed)), ""
-    spec, digest = sealed.entry.spec, hashlib.sha256(conclude(sealed, 0).body).hexdigest()[:8]
-    close, peek = (
-        median_ms(lambda: conclude(sealed, 0)),
-        median_ms(lambda: pool_reports(spec, sealed.reports)),
-    )
+    sealed = shape.sealed(np.random.default_rng(options.seed))
+    spec, reports = sealed.entry.spec, sealed.reports
+
+    def export():
+        for first in range(0, shape.shards * shape.per_shard, PAGE_ROLLOUTS):
+            _packed(listing_of(spec, reports, b"", first, first + PAGE_ROLLOUTS))
+
+    calls = [partial(conclude, sealed, 0), partial(pool_reports, spec, reports), export]
     if options.cells:
-        in_cells = sealed._replace(reports=as_cells(spec, sealed.reports))
-        cells = f"{median_ms(lambda: conclude(in_cells, 0)):.1f}"
-    print(f"{name:30} {shape.budget_ms:7g} {close:7.1f} {peek:7.1f} {cells:>7}  {digest}", flush=True)
-    return close
+        calls.append(partial(conclude, sealed._replace(reports=as_cells(spec, reports)), 0))
+    times, digest = list(map(median_ms, calls)), hashlib.sha256(conclude(sealed, 0).body).hexdigest()[:8]
+    print(f"{name:30}", *(f"{ms:7.1f}" for ms in (shape.budget_ms, *times)), "", digest, flush=True)
+    return times[0]
 
 
 if __name__ == "__main__":

@@ -64,7 +64,7 @@ def bits(found):
 @pytest.mark.parametrize("name", NAMES)
 def test_a_native_pass_equals_its_numpy_version(name, odd_share):
     rng, (in_numpy,) = np.random.default_rng(0), getattr(passes, name).args
-    for size in [*range(1, 40), *range(120, 140), *rng.integers(140, 8192, 30).tolist(), 8192, 8193]:
+    for size in [*range(1, 40), *range(120, 140), *rng.integers(140, 8192, 30).tolist(), 8192, 8193, 70_000]:
         given, spy = arguments(rng, name, size, odd_share), mock.Mock(wraps=in_numpy)
         with np.errstate(all="ignore"):
             assert bits(getattr(_passes, name)(spy, *given)) == bits(in_numpy(*given))
@@ -82,3 +82,31 @@ def test_unusual_arguments_are_left_to_numpy():
         passes.max_by(np.array([2]), values[:1], 1, 0.0)
     with pytest.raises(ValueError):
         passes.dot(values, values[1:])
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_wrong_arguments_give_what_numpy_gives(name):
+    """Also run this with `_passes.c` built under a sanitizer."""
+    rng, native, (in_numpy,) = np.random.default_rng(1), getattr(passes, name), getattr(passes, name).args
+
+    def spoilt(given):
+        if not isinstance(given, np.ndarray):
+            return [0, 1, 7, -1, None][rng.integers(5)] if isinstance(given, int) else given
+        odd = given.copy()
+        odd[rng.integers(len(odd))] = np.array([-1, 50_000, -(2**62)]).astype(odd.dtype)[rng.integers(3)]
+        return [odd, given[1:], given[:0], given[::-1], given.astype(np.int32), given[None]][rng.integers(6)]
+
+    def outcome(function, given):
+        try:
+            return bits(function(*given))
+        except (ArithmeticError, AttributeError, IndexError, TypeError, ValueError) as error:
+            return type(error)
+
+    for size in rng.integers(1, 600, 150).tolist():
+        given = arguments(rng, name, size, 0)
+        with np.errstate(all="ignore"):
+            given[at] = spoilt(given[at := rng.integers(len(given))])
+            if name != "searched" or at:  # a table that is out of order has no one answer
+                assert outcome(native, given) == outcome(in_numpy, given)
+            else:
+                outcome(native, given)

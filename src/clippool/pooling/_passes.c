@@ -9,6 +9,7 @@
 #include <string.h>
 
 #define MAX_LENGTH 8192 /* numpy may sum more in another order, and lets other threads run meanwhile */
+#define MAX_LOCKED_LENGTH 65536 /* a pass over more lets other threads run */
 #define MAX_RUN 256 /* of one report's rollouts, which are ranked by comparing every pair */
 #define MAX_ARGUMENTS 8
 #define MAX_BUCKET 16
@@ -27,15 +28,35 @@ typedef struct {
     void *scratch[2 * MAX_ARGUMENTS];
     PyObject *out[MAX_ARGUMENTS];
     int scratches, outs;
+    PyThreadState *unlocked;
 } Call;
 
+/* Between these two, a pass may use no Python, but may return NULL. `scratch` and `made` lock again. */
+static void unlock(Call *call) {
+    if (call->length > MAX_LOCKED_LENGTH && !call->unlocked)
+        call->unlocked = PyEval_SaveThread();
+}
+
+static void lock(Call *call) {
+    if (call->unlocked)
+        PyEval_RestoreThread(call->unlocked);
+    call->unlocked = NULL;
+}
+
+static PyObject *first_made(Call *call) {
+    lock(call);
+    return Py_NewRef(call->out[0]);
+}
+
 static void *scratch(Call *call, size_t bytes) {
+    lock(call);
     void *block = PyMem_Malloc(bytes);
     return block ? call->scratch[call->scratches++] = block : PyErr_NoMemory();
 }
 
 /* The items of a new array, which goes into `call->out`. */
 static void *made(Call *call, Py_ssize_t size, PyObject *type) {
+    lock(call);
     PyObject *arguments[] = {PyLong_FromSsize_t(size), type};
     PyObject *array = arguments[0] ? PyObject_Vectorcall(empty, arguments, 2, NULL) : NULL;
     Py_XDECREF(arguments[0]);
@@ -116,8 +137,9 @@ static PyObject *run(PyObject *(*pass)(Call *), const char *wanted, PyObject *co
     if (count < 1)
         return PyErr_Format(PyExc_TypeError, "a pass takes its numpy version first");
     Call call;
-    call.length = call.scratches = call.outs = 0;
+    call.length = call.scratches = call.outs = 0, call.unlocked = NULL;
     PyObject *found = !names && read_arguments(&call, wanted, given + 1, count - 1) ? pass(&call) : NULL;
+    lock(&call);
     EACH(at, call.scratches) PyMem_Free(call.scratch[at]);
     EACH(at, call.outs) Py_DECREF(call.out[at]);
     return found || PyErr_Occurred() ? found : PyObject_Vectorcall(given[0], given + 1, count - 1, names);
@@ -204,6 +226,7 @@ PASS(dot, "dd") {
     double *restrict found = made(call, owners, float64); \
     if (!found) \
         return NULL; \
+    unlock(call); \
     EACH(at, owners) found[at] = start; \
     EACH(at, call->length) { \
         if (owner[at] >= owners) \
@@ -211,7 +234,7 @@ PASS(dot, "dd") {
         const double so_far = found[owner[at]], value = values[at]; \
         found[owner[at]] = joined; \
     } \
-    return Py_NewRef(call->out[0])
+    return first_made(call)
 
 /* A sum stays in a register for as long as its owner is the same. */
 #define SUM_BY(Sum, type, value) \
@@ -219,6 +242,7 @@ PASS(dot, "dd") {
         Sum *restrict found = made(call, owners, type); \
         if (!found) \
             return NULL; \
+        unlock(call); \
         memset(found, 0, owners * sizeof *found); \
         for (Py_ssize_t at = 0, length = call->length; at < length;) { \
             const uint64_t own = owner[at]; \
@@ -242,7 +266,7 @@ PASS(sum_by, "+lon") {
         SUM_BY(double, float64, as_number[values.flags[at] != 0])
     else
         SUM_BY(int64_t, int64, 1)
-    return Py_NewRef(call->out[0]);
+    return first_made(call);
 }
 
 PASS(product_by, "lxn") { BY_OWNER(1.0, so_far * value); }
@@ -260,11 +284,12 @@ PASS(picked, "+tl") {
             return NULL; \
         ((Item *)found)[at] = ((const Item *)table.items)[places[at]]; \
     }
+    unlock(call);
     if (table.kind == 'd')
         PICK(double)
     else
         PICK(uint8_t)
-    return Py_NewRef(call->out[0]);
+    return first_made(call);
 }
 
 PASS(fade, "dxf") {
@@ -363,6 +388,8 @@ static Run *runs_of(Call *call, Py_ssize_t *reports) {
     const uint64_t *report = call->in[0].keys, room = 4 * call->length + MAX_LENGTH;
     Run *runs = scratch(call, room * sizeof *runs);
     *reports = 0;
+    if (runs)
+        unlock(call);
     for (Py_ssize_t at = 0, start = 0; runs && start < call->length; start = at) {
         const uint64_t own = report[start];
         while (++at < call->length && report[at] == own);
@@ -406,13 +433,14 @@ PASS(order_within, "+ll") {
     int32_t order[MAX_RUN];
     if (!found)
         return NULL;
+    unlock(call);
     EACH(report, reports) {
         const Run run = runs[report];
         if (!order_run(call->in[1].keys + run.start, run.size, order))
             return NULL;
         EACH(at, run.size) *found++ = run.start + order[at];
     }
-    return Py_NewRef(call->out[0]);
+    return first_made(call);
 }
 
 PASS(parts_of, "+ll") {
@@ -421,6 +449,7 @@ PASS(parts_of, "+ll") {
     int64_t *columns[4]; /* all but the first are cut to the number of parts */
     int32_t order[MAX_RUN];
     EACH(at, 4) if (!runs || !(columns[at] = made(call, call->length, int64))) return NULL;
+    unlock(call);
     EACH(report, reports) {
         const Run run = runs[report];
         const int64_t *runner = call->in[1].ints + run.start;
@@ -434,6 +463,7 @@ PASS(parts_of, "+ll") {
             columns[1][parts - 1] = report, columns[2][parts - 1] = own, columns[3][parts - 1] = size;
         }
     }
+    lock(call);
     EACH(at, 3) {
         PyObject *cut = PySequence_GetSlice(call->out[1 + at], 0, parts);
         if (!cut)
@@ -449,6 +479,7 @@ PASS(ranks, "+ld") {
     double *found = runs ? made(call, call->length, float64) : NULL, values[MAX_RUN + 4];
     if (!found)
         return NULL;
+    unlock(call);
     EACH(report, reports) {
         const Run run = runs[report];
         EACH(at, run.size) if (isnan(values[at] = call->in[1].floats[run.start + at])) return NULL;
@@ -468,7 +499,7 @@ PASS(ranks, "+ld") {
                 found[run.start + first + lane] = (double)lead[lane] / run.size;
         }
     }
-    return Py_NewRef(call->out[0]);
+    return first_made(call);
 }
 
 /* Eight searches go in step, with no branch, so that none waits for another's load. */
@@ -477,6 +508,7 @@ PASS(searched, "+il") {
     int64_t *found = made(call, call->length, int64);
     if (!found)
         return NULL;
+    unlock(call);
     for (Py_ssize_t first = 0; first < call->length; first += 8) {
         const Py_ssize_t lanes = call->length - first < 8 ? call->length - first : 8;
         int64_t own[8], low[8] = {0};
@@ -485,11 +517,11 @@ PASS(searched, "+il") {
             EACH(lane, 8) low[lane] += left / 2 & -(int64_t)(table[low[lane] + left / 2 - 1] < own[lane]);
         EACH(lane, lanes) found[first + lane] = low[lane] + (table[low[lane]] < own[lane]);
     }
-    return Py_NewRef(call->out[0]);
+    return first_made(call);
 }
 
-/* As `_exact_sums`, for values of at most this size. -1 with an error is a failure. */
-static double exact_sum(const double *values, Py_ssize_t count, double largest) {
+/* As `_exact_sums`, for values of at most this size. NaN is a failure, with its error set. */
+static double exact_sum(Call *call, const double *values, Py_ssize_t count, double largest) {
     const double room = 4 * (double)(1ULL << (63 - __builtin_clzll(count)));
     union { double number; uint64_t bits; } high = {larger(largest, DBL_MIN)};
     high.bits &= 0x7FFULL << 52;
@@ -502,11 +534,12 @@ static double exact_sum(const double *values, Py_ssize_t count, double largest) 
     }
     if (!left)
         return sums[0] + sums[1];
+    lock(call); /* for the rest of the pass, since each wait for the lock may be long */
     PyObject *all = PyTuple_New(count), *sum = NULL;
     EACH(at, all ? count : 0) PyTuple_SET_ITEM(all, at, PyFloat_FromDouble(values[at]));
     if (!PyErr_Occurred())
         sum = PyObject_CallOneArg(fsum, all);
-    const double found = sum ? PyFloat_AsDouble(sum) : -1;
+    const double found = sum ? PyFloat_AsDouble(sum) : NAN;
     Py_XDECREF(all);
     Py_XDECREF(sum);
     return found;
@@ -516,6 +549,7 @@ PASS(row_moments, "+dn") {
     const Py_ssize_t size = call->in[1].size, rows = size && call->length % size == 0 ? call->length / size : 0;
     double *columns[3], *own = rows ? scratch(call, size * sizeof *own) : NULL;
     EACH(at, 3) if (!own || !(columns[at] = made(call, rows, float64))) return NULL;
+    unlock(call);
     EACH(row, rows) {
         double low = INFINITY, high = -INFINITY, mean = 0, squares = 0;
         Py_ssize_t n = 0;
@@ -523,18 +557,21 @@ PASS(row_moments, "+dn") {
             const double value = own[n] = call->in[0].floats[row * size + at];
             n += value == value, low = value < low ? value : low, high = value > high ? value : high;
         }
-        if (n && !PyErr_Occurred()) {
+        if (n) {
             if (low < -1e100 || high > 1e100)
                 return NULL;
-            mean = exact_sum(own, n, larger(-low, high)) / n;
+            if (isnan(mean = exact_sum(call, own, n, larger(-low, high)) / n))
+                return NULL;
             mean = mean < low ? low : mean > high ? high : mean;
             EACH(at, n) own[at] = (own[at] - mean) * (own[at] - mean);
             const double farthest = larger(mean - low, high - mean);
-            squares = exact_sum(own, n, farthest * farthest);
+            if (isnan(squares = exact_sum(call, own, n, farthest * farthest)))
+                return NULL;
         }
         columns[0][row] = mean + 0.0, columns[1][row] = squares, columns[2][row] = n;
     }
-    return PyErr_Occurred() ? NULL : PyTuple_Pack(3, call->out[0], call->out[1], call->out[2]);
+    lock(call);
+    return PyTuple_Pack(3, call->out[0], call->out[1], call->out[2]);
 }
 
 #define METHOD(name) {#name, (PyCFunction)(void *)name, METH_FASTCALL | METH_KEYWORDS, NULL}

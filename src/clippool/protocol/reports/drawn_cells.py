@@ -1,6 +1,7 @@
 """A job's draws as the cells of single rollouts, for whatever shows them one by one or takes them over."""
 
 from collections.abc import Container, Mapping
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -84,14 +85,16 @@ def as_resumed(old: Spec, reports: Reports, without: Container[str]) -> Reports:
 def for_listing(spec: Spec, draws: Draws) -> tuple[Rows, dict[int, Source], Lists, Ints]:
     """The counted rollouts' cells, their runners, all lost draws so far, and where each `uri` starts.
 
-    A cell's tag has only the size of its `uri`, and its source says nothing of lost draws.
+    A cell's tag has only the size of its `uri`, and its source only the names of its worker and token.
     """
     layout, (counted, lost) = Layout.of(spec), drawn_of(rows := draws.array, STILL_RUNNING)
     cells, sizes = _score_cells(layout, draws, counted), text_sizes(rows)
     cells["worker"] = keys = rows["runner"][counted]
     uri_bytes = np.minimum(rows["uri_bytes"][counted], SIZE_MASK)
     cells["values"].view(np.uint64)[:, 0, 1] = np.uint64(TAG_BIT) | uri_bytes
-    names: dict[int, Source] = {key: source_of(draws.runners[key]) for key in distinct(keys).tolist()}
+    runners = list(map(draws.runners.__getitem__, used := distinct(keys).tolist()))
+    sources = map(Provenance, [one.name for one in runners], repeat(()), [one.token for one in runners])
+    names = dict[int, Source](zip(used, sources, strict=True))
     return cells, names, lost_lists(draws, lost, layout.per_shard), (sizes.cumsum() - sizes).take(counted)
 
 
@@ -143,7 +146,7 @@ def _add_sources(
 
 
 def source_of(runner: Runner) -> Provenance:
-    return Provenance(runner.name, (), runner.token, (), b"", b"", (runner.team,))
+    return Provenance(runner.name, token=runner.token, lost=(), teams=(runner.team,))
 
 
 def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:
