@@ -1,5 +1,8 @@
 """Open bugs of nodes and the ledger. No Kubernetes runs, so the chart is held to its rules."""
 
+import asyncio
+import copy
+
 import pytest
 
 from clippool.model.cluster import seated
@@ -7,18 +10,30 @@ from clippool.node.guard import MemberReport, Roster, Wait, decide
 from tests.deploy.test_chart import HELM, render
 from tests.known_issues.test_bounds import known
 from tests.node.test_seats import NODES, seen_in, until_it_waits
-from tests.reducer.staging import run
-from tests.reducer.test_rejoin import find_a_disk_after_accepting_its_loss, results_of
+from tests.reducer.staging import report, restart, run, submit
+from tests.reducer.test_rejoin import close_again, put_back, results_of
 
 needs_helm = pytest.mark.skipif(not HELM, reason="helm is neither on PATH nor in build/helm/bin")
 
 
 @pytest.mark.slow
-@known("replicas compare only which results they have, and none is ever replaced")
-def test_nodes_agree_on_a_result_beside_a_disk_that_is_found_after_its_loss_was_accepted():
+@known("only an accepted loss tells a disk that the cluster went on without it")
+def test_nodes_agree_on_a_result_beside_a_disk_that_is_found_after_two_went_bad_unnoticed():
     async def scenario(world):
-        await find_a_disk_after_accepting_its_loss(world)
-        assert len({closed.body for closed in results_of(world, "twice")}) == 1
+        await submit(world, "twice")
+        await asyncio.sleep(1)
+        world.shut_down(world.machines["n2"])
+        old = copy.deepcopy(world.machines["n1"].disks)
+        await report(world, "twice", 0)
+        await world.call(lambda reducer: reducer.jobs.cancel("twice"), "n1/0")
+        await asyncio.sleep(2)
+        found = world.machines["n0"].disks
+        restart(world, "n0", empty=True)
+        put_back(world, "n1", old)
+        world.boot(world.machines["n2"])
+        second = await close_again(world)
+        put_back(world, "n0", found)
+        assert await results_of(world, "twice") == {second}
 
     run(scenario)
 

@@ -157,42 +157,76 @@ def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
     run(scenario)
 
 
-async def find_a_disk_after_accepting_its_loss(world):
-    """Only that disk has the job "lost". It also has a result of "twice", which has since closed again."""
+async def close_on_two_disks_of_three(world):
+    """n2 has the job open, and is left down."""
     await submit(world, "twice")
     await asyncio.sleep(1)
     world.shut_down(world.machines["n2"])
     await report(world, "twice", 0)
     await world.call(lambda reducer: reducer.jobs.cancel("twice"), "n1/0")
-    await finish(world, "lost")
     await asyncio.sleep(2)
-    found = world.machines["n0"].disks
-    for node in "n0", "n1":
-        restart(world, node, empty=True)
-    world.boot(world.machines["n2"])
-    await asyncio.sleep(5)
-    world.change_map(PartitionMap.accept_loss)
+
+
+async def close_again(world):
+    await until(lambda: not world.waiting().keys() - {"n0/0"})
+    closed = await world.call(lambda reducer: reducer.jobs.cancel("twice"), "n1/0")
+    await asyncio.sleep(2)
+    return closed.body
+
+
+def put_back(world, node, disks):
+    world.shut_down(world.machines[node])
+    world.machines[node].disks = disks
+    world.boot(world.machines[node])
+
+
+async def results_of(world, job_id):
+    await asyncio.sleep(10)
     await until(lambda: not world.waiting())
-    await world.call(lambda reducer: reducer.jobs.cancel("twice"), "n1/0")
-    await asyncio.sleep(2)
-    world.shut_down(world.machines["n0"])
-    world.machines["n0"].disks = found
-    world.boot(world.machines["n0"])
-    await asyncio.sleep(60)
-
-
-def results_of(world, job_id):
-    return [one.reducer.state.closed(key_of(job_id)) for one in world.processes.values()]
+    return {one.reducer.state.closed(key_of(job_id)).body for one in world.processes.values()}
 
 
 @pytest.mark.slow
-def test_a_disk_that_is_found_after_its_loss_was_accepted_gives_back_results_and_can_then_be_emptied():
+@pytest.mark.parametrize("n0", ["is replaced", "is down", "is cut off"])
+def test_nodes_agree_on_a_result_beside_a_disk_that_is_found_after_its_loss_was_accepted(n0):
     async def scenario(world):
-        await find_a_disk_after_accepting_its_loss(world)
-        restart(world, "n0", empty=True)
-        await until(lambda: not world.waiting())
-        for job_id in "lost", "twice":
-            assert len({closed.body for closed in results_of(world, job_id)}) == 1
+        await close_on_two_disks_of_three(world)
+        found = world.machines["n0"].disks
+        if n0 == "is replaced":
+            restart(world, "n0", empty=True)
+        elif n0 == "is down":
+            world.shut_down(world.machines["n0"])
+        else:
+            world.cuts.update(cuts := links_of(world, "n0"))
+            world.machines["n0"].troubles["no ledger"] += 1
+        restart(world, "n1", empty=True)
+        world.boot(world.machines["n2"])
+        await asyncio.sleep(5)
+        if n0 != "is replaced":
+            world.change_map(lambda latest: latest.give_up(["n0/0"]))
+        world.change_map(PartitionMap.accept_loss)
+        second = await close_again(world)
+        if n0 == "is cut off":
+            world.cuts.subtract(cuts)
+            world.machines["n0"].troubles.clear()
+        else:
+            put_back(world, "n0", found)
+        assert await results_of(world, "twice") == {second}
+
+    run(scenario)
+
+
+@pytest.mark.slow
+def test_a_disk_that_was_running_when_a_loss_was_accepted_is_used_after_it_was_given_up():
+    async def scenario(world):
+        await finish(world, "job")
+        world.change_map(PartitionMap.accept_loss)
+        await asyncio.sleep(2)
+        world.shut_down(machine := world.machines["n0"])
+        disk = machine.disks["n0/0"]
+        world.change_map(lambda latest: latest.give_up(["n0/0"]))
+        world.boot(machine)
+        assert len(await results_of(world, "job")) == 1 and machine.disks["n0/0"] is disk
 
     run(scenario)
 

@@ -18,6 +18,7 @@ from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.presence import Presence
 from clippool.protocol.messages import decode_envelope
+from clippool.reducer.maps import WrittenOff
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
@@ -78,7 +79,12 @@ class Process:
         }
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
-        await self.reducer.run()
+        try:
+            await self.reducer.run()
+        except WrittenOff:  # its supervisor would also give the disk's jobs back
+            self.machine.disks[self.name] = fakes.Disk()
+            self.machine.witnesses.pop(self.name, None)
+            self._on_damage()
 
     async def _scrub(self, archive):
         while True:

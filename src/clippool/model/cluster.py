@@ -16,6 +16,7 @@ MAX_REDUCERS_PER_NODE = PORTS_PER_NODE - 4
 # What a supervisor and its reducers agree on, beside `ReducerSettings`.
 EXIT_LOG_UNTRUSTED = 70  # a write failed, so the next start gets a new `supervision_id`
 EXIT_OTHER_LIFE = 71  # its folder is from before the cluster was started afresh, and is to be set aside
+EXIT_WRITTEN_OFF = 72  # the cluster went on without its folder, which is to be set aside and given back
 WAITING_FILE = "waiting"  # in the node's folder, while the supervisor has a reason for /healthz to show
 
 

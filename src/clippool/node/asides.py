@@ -1,4 +1,4 @@
-"""Makes deletions and expiry reach the reducers' folders that were moved aside."""
+"""Makes deletions and expiry reach the reducers' folders that were moved aside, and gives owed ones back."""
 
 import asyncio
 import contextlib
@@ -16,9 +16,10 @@ from clippool.ledger.amendments import read_after
 from clippool.model.amendments import JobPlace
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
+from clippool.node.backup.giving_back import GiveBack
 from clippool.node.children import running
 from clippool.node.config import Config
-from clippool.node.folder import DataFolder
+from clippool.node.folder import OWED, DataFolder
 from clippool.reducer.amending import LOG_TERMS, RENEW_LOG_EVERY_S
 from clippool.server.aside import Erase
 
@@ -30,6 +31,7 @@ STOP_TIMEOUT_S = 1
 
 class Asides:
     def __init__(self, config: Config, node: Node, folder: DataFolder) -> None:
+        self._config, self._name = config, node.name
         self._tls, self._folder = config.tls(node.name), folder
         self._keep_reports_s = config.tuning_for(node).keep_reports_s
         self._number, self._deleted = 0, set[JobPlace]()
@@ -39,8 +41,16 @@ class Asides:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             with contextlib.suppress(OSError):
-                if (paths := self._folder.asides()) and await self._erase_in(paths):
-                    await asyncio.sleep(RENEW_LOG_EVERY_S)
+                has_erased = bool(paths := self._folder.asides()) and await self._erase_in(paths)
+                for path in paths:
+                    if path.suffix == OWED:
+                        await self._give_back(path)
+                await asyncio.sleep(RENEW_LOG_EVERY_S * has_erased)
+
+    async def _give_back(self, path: Path) -> None:
+        request = GiveBack(str(self._config.folder), self._name, self._folder.known.nodes, str(path))
+        if await self._succeeds("clippool.node.backup.giving_back", request):
+            path.rename(path.with_suffix(""))
 
     async def _erase_in(self, paths: list[Path]) -> bool:
         """Returns whether any was due."""
@@ -58,7 +68,10 @@ class Asides:
 
     async def _erase(self, path: Path) -> bool:
         request = Erase(str(path), sorted(self._deleted), int(1000 * (time.time() - self._keep_reports_s)))
-        command, lock_fd = [sys.executable, "-P", "-m", "clippool.server.aside"], self._folder.lock_fd
+        return await self._succeeds("clippool.server.aside", request)
+
+    async def _succeeds(self, module: str, request: Erase | GiveBack) -> bool:
+        command, lock_fd = [sys.executable, "-P", "-m", module], self._folder.lock_fd
         async with running(
             command, dict(os.environ), lock_fd, STOP_TIMEOUT_S, stdin=subprocess.PIPE
         ) as child:

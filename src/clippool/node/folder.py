@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 
 LOCK_TIMEOUT_S = 3  # a killed supervisor's children take a moment to die
 LOG_WAITING_EVERY_S = 30
+OWED = ".owed"  # ends the name of a folder that was set aside, until the cluster has what is in it
 _CHECKSUM_KEY = b',"checksum":'
 
 
@@ -34,6 +35,7 @@ class Known(msgspec.Struct, frozen=True, kw_only=True):
     roster: Roster
     etcd: tuple[int, ...] | None = None  # the version that last served from this folder
     removed_hosts: list[str] = []  # that the config or the roster has, and the ledger was seen not to
+    log_recovered: int | None = 0  # the `recovered` of the roster under which its log was written, if known
 
 
 def _with_checksum(known: bytes) -> bytes:
@@ -60,7 +62,9 @@ class DataFolder:
         self._logged = ("", 0.0)
         self._has_data = False
         roster = Roster(int(config.settings.founded), [node for node in config.nodes if node.ledger])
-        self.known = Known(cluster_id=config.settings.id, nodes=config.nodes, roster=roster)
+        self.known = Known(
+            cluster_id=config.settings.id, nodes=config.nodes, roster=roster, log_recovered=None
+        )
         if not (saved := _read_known(self.path / "known.json")):
             self.remember()  # start afresh; the other nodes will supply what the file held
             return
@@ -81,7 +85,7 @@ class DataFolder:
         return self.path / f"reducer-{index}"
 
     def asides(self) -> list[Path]:
-        """Reducers' folders from before the cluster was started afresh."""
+        """Reducers' folders from before the cluster was started afresh, or went on without them."""
         return sorted(wal.parent for wal in self.path.glob("aside-*/wal"))
 
     def has_data(self) -> bool:

@@ -49,10 +49,12 @@ class Roster(msgspec.Struct, frozen=True):
     ledger_id: int = 0  # as in its members' logs, or 0 if that is not known. Any other log counts as empty
     # The voters' ids, if they have all been in a ledger of five or more. They then know that it is large.
     of_five: list[int] = []
+    # Rises with each `recover`, which may write over committed entries. A log that missed it counts as empty.
+    recovered: int = 0
 
     @property
-    def order(self) -> tuple[int, int]:
-        return self.generation, self.index
+    def order(self) -> tuple[int, int, int]:
+        return self.generation, self.recovered, self.index
 
     @property
     def is_large(self) -> bool:
@@ -75,7 +77,9 @@ class Roster(msgspec.Struct, frozen=True):
         former = self.fenced | {node.name: latest for node in self.voters}
         fenced = {name: at for name, at in former.items() if name not in members}
         of_five = sorted(ids) if stays_large else []
-        return Roster(earliest, voters, joining, fenced, self.generation, self.ledger_id, of_five)
+        return Roster(
+            earliest, voters, joining, fenced, self.generation, self.ledger_id, of_five, self.recovered
+        )
 
 
 class Announcement(msgspec.Struct, frozen=True):

@@ -52,6 +52,7 @@ class ForceStart(msgspec.Struct, tag="waive"):
     """Start the ledger with what is left, without these nodes. Answered with a `MemberReport`."""
 
     gone: list[str]
+    recovered: int = 0  # for its roster, once it has a leader
 
 
 class AskKeeper(msgspec.Struct, tag="keeper"):

@@ -11,12 +11,18 @@ import time
 
 import msgspec
 
-from clippool.model.cluster import EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE, Node, ReducerSettings
+from clippool.model.cluster import (
+    EXIT_LOG_UNTRUSTED,
+    EXIT_OTHER_LIFE,
+    EXIT_WRITTEN_OFF,
+    Node,
+    ReducerSettings,
+)
 from clippool.model.errors import Unavailable
 from clippool.node import link
 from clippool.node.children import Backoff, running
 from clippool.node.config import Config
-from clippool.node.folder import DataFolder
+from clippool.node.folder import OWED, DataFolder
 from clippool.server.supervised import Request
 
 log = logging.getLogger(__name__)
@@ -45,9 +51,9 @@ class ReducerProcess:
                 log.error("reducer %d cannot be started: %s", self._index, error)
                 await backoff.wait()
                 continue
-            if code == EXIT_OTHER_LIFE:
-                self._set_aside()
-            if code in (EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE):
+            if code in (EXIT_OTHER_LIFE, EXIT_WRITTEN_OFF):
+                self._set_aside(OWED if code == EXIT_WRITTEN_OFF else "")
+            if code in (EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE, EXIT_WRITTEN_OFF):
                 supervision_id = secrets.token_hex(16)
             log.warning(
                 "a reducer ended, and will restart", extra={"reducer": self._index, "exit_code": code}
@@ -59,10 +65,10 @@ class ReducerProcess:
             with contextlib.suppress(ProcessLookupError):
                 self._child.terminate()
 
-    def _set_aside(self) -> None:
+    def _set_aside(self, suffix: str) -> None:
         """Only an operator deletes it, since it may have results that no backup has."""
         folder = self._folder.reducer(self._index)
-        aside = folder.with_name(f"aside-{int(time.time())}-{folder.name}")
+        aside = folder.with_name(f"aside-{int(time.time())}-{folder.name}{suffix}")
         try:
             folder.rename(aside)
         except OSError as error:

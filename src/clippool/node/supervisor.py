@@ -141,7 +141,7 @@ async def _answer(
     if isinstance(request, supervised.Request):
         return msgspec.Raw(await reducers[request.reducer].call(request))
     if isinstance(request, link.ForceStart):
-        member.force_start(request.gone)
+        member.force_start(request.gone, request.recovered)
     elif request.only_to_note:
         return member.note_log_end()
     elif request.announcement:

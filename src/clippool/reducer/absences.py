@@ -87,7 +87,7 @@ class Absences:
         return latest.fence(absent, int(silent_s - self._after_s))
 
     async def mark(self) -> None:
-        """Log that this disk holds all its votes from before each new fence."""
+        """Log that this disk holds all its votes from before each new fence, and each accepted loss."""
         replica, marks = self._replica, self._history.marks
         due = [
             partition
@@ -97,6 +97,6 @@ class Absences:
             if marks.get(partition, 0) < latest
             and replica.recovered.get(partition) == replica.tenure(placement)
         ]
-        if due:
+        if due or self._history.has_missed_loss(replica.map):
             marks.update(dict.fromkeys(due, replica.map.version))
             await self._archiver.checkpoint()

@@ -32,6 +32,10 @@ class OtherLife(Exception):
     """This reducer's data is from before the cluster was started afresh, and must not mix with the rest."""
 
 
+class WrittenOff(Exception):
+    """The cluster went on without this reducer's disk, whose results may differ from its own."""
+
+
 class Maps:
     """`of_disk` is the map in this reducer's log. A peer's may come before that is adopted."""
 

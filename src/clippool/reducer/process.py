@@ -43,7 +43,7 @@ from clippool.reducer.jobs import Jobs
 from clippool.reducer.late import LateReads
 from clippool.reducer.late_limit import LateLimit
 from clippool.reducer.listing import JobLister
-from clippool.reducer.maps import Maps
+from clippool.reducer.maps import Maps, WrittenOff
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.pacer import BUSY_SHARE, takers_of
@@ -248,6 +248,9 @@ class Reducer:
         self.driver.flush()
 
     def _on_map(self, partition_map: PartitionMap) -> None:
+        if self._history.is_written_off(self.name, partition_map):
+            self.tasks.fail(WrittenOff())  # and no checkpoint gets this map, so a restart finds the same
+            return
         self.replica.adopt(partition_map)
         self.ingest.set_map(partition_map)
         self._mover.note_held()

@@ -45,7 +45,11 @@ class Tasks:
     def _ended(self, name: object) -> None:
         task = self._running.pop(name)
         error = None if task.cancelled() else task.exception()
-        if error and not isinstance(error, Unavailable) and not self.failed.done():
+        if error and not isinstance(error, Unavailable):
+            self.fail(error)
+
+    def fail(self, error: BaseException) -> None:
+        if not self.failed.done():
             self.failed.set_exception(error)
 
     def cancel(self) -> None:

@@ -8,6 +8,8 @@ import asyncio
 import os
 import random
 import sys
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NoReturn
 
@@ -39,14 +41,24 @@ def _fail(*_: object) -> NoReturn:
     os._exit(1)
 
 
-async def erase(request: Erase) -> bool:
-    """Returns False if a deleted job's record is damaged, so that it cannot be told from another job's."""
-    wal = Path(request.folder, "wal")
-    log, archive = FileLog(wal, _fail, LogEnd(wal)), DiskArchive(Path(request.folder, "archive"), _fail)
+@contextmanager
+def open_aside(folder: Path, tuning: Tuning) -> Iterator[Reducer]:
+    wal = folder / "wal"
+    log, archive = FileLog(wal, _fail, LogEnd(wal)), DiskArchive(folder / "archive", _fail)
     network = TcpNetwork(NAME, "", None)
     ports = Ports(SystemClock(), network, log, archive, MemoryStore({}), offload, random.Random())
-    reducer = Reducer(NAME, [], Tuning(), "", ports)
-    state, archiver = reducer.state, reducer.archiver
+    with closing(archive):
+        yield Reducer(NAME, [], tuning, "", ports)
+
+
+async def erase(request: Erase) -> bool:
+    """Returns False if a deleted job's record is damaged, so that it cannot be told from another job's."""
+    with open_aside(Path(request.folder), Tuning()) as reducer:
+        return await _erase_in(reducer, request)
+
+
+async def _erase_in(reducer: Reducer, request: Erase) -> bool:
+    state, archiver, archive = reducer.state, reducer.archiver, reducer.ports.archive
     for job in request.deleted:
         state.amendments.take(job, Amendment(is_deleted=True))
     for key, open_job in list(state.jobs.items()):
@@ -58,7 +70,6 @@ async def erase(request: Erase) -> bool:
     await archiver.renew_log()
     await archiver.reclaim()
     await reducer.driver.durable()
-    archive.close()
     return not left
 
 

@@ -28,11 +28,17 @@ from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
 from clippool.model import logs
-from clippool.model.cluster import EXIT_LOG_UNTRUSTED, EXIT_OTHER_LIFE, Node, ReducerSettings
+from clippool.model.cluster import (
+    EXIT_LOG_UNTRUSTED,
+    EXIT_OTHER_LIFE,
+    EXIT_WRITTEN_OFF,
+    Node,
+    ReducerSettings,
+)
 from clippool.model.switches import uses_cells
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.timing import SLOW_TICK_S
-from clippool.reducer.maps import OtherLife
+from clippool.reducer.maps import OtherLife, WrittenOff
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import (
@@ -102,6 +108,8 @@ def _die(code: int, message: str, error: BaseException | None) -> NoReturn:
 def _on_end(error: BaseException | None) -> NoReturn:
     if isinstance(error, OtherLife):
         _die(EXIT_OTHER_LIFE, "this disk is from before the cluster was started afresh", None)
+    if isinstance(error, WrittenOff):
+        _die(EXIT_WRITTEN_OFF, "the cluster went on without this disk, after `accept-loss`", None)
     _die(1, "the reducer failed", error)
 
 

@@ -381,7 +381,8 @@ class Operator:
                 "no node has any of the ledger's log: start every member, if need be on an empty disk, or "
                 "make a new cluster and restore a backup"
             )
-        await self.link.reports([node for node in voters if node not in silent], ForceStart(gone))
+        forced = ForceStart(gone, max(roster.recovered + 1, int(time.time())))
+        await self.link.reports([node for node in voters if node not in silent], forced)
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_from_etcd(silent)

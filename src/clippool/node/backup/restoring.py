@@ -93,7 +93,8 @@ class Restorer:
         await copying.load(operator, without_shared(), digests, summary, vouched, displaced=displaced)
         for some in _one_of_each_id(later):
             await copying.load(operator, iter(some), [], summary, vouched, displaced=displaced)
-        await self._read_amendments()
+        if displaced or seen - covered:
+            await self._read_amendments()
         await self._add_renamed((one, namesakes.other_id(one.closed)) for one in displaced)
         await self._add_beside({job: pieces[job] for job in seen - covered})
 

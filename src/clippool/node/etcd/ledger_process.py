@@ -96,12 +96,14 @@ class LedgerProcess:
         self._decided_on: dict[str, MemberReport] = {}  # the last time
         self._asked_for_seat_at = time.monotonic()
         self._forced_without: tuple[list[str], float] = ([], 0)
+        self._recovered = 0  # of the last forced start that it was told of
         self._log_lock, self._scrubbed = asyncio.Lock(), scrub.Scrub()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
 
-    def force_start(self, gone: list[str]) -> None:
+    def force_start(self, gone: list[str], recovered: int) -> None:
         log.warning("an operator lets the ledger start with what is left", extra={"gone": gone})
         self._forced_without = (gone, time.monotonic() + FORCED_START_LASTS_S)
+        self._recovered = recovered
 
     async def report(self) -> MemberReport:
         self._stop_if_disk_hangs()
@@ -251,6 +253,7 @@ class LedgerProcess:
             self._folder.set_ledger_aside("its log has no readable entry of this ledger")
         else:
             self._cut_bad_tail(own)
+        self._note_log_is_current(0)
         if start is Start.RESUME and own.position == wal.NOTHING:
             lists = self._possible_members(launch.members)
             launch = Launch(lists[self._failed_runs % len(lists)])
@@ -492,6 +495,7 @@ class LedgerProcess:
                 self._leads = status.leader == status.header.member_id
                 self._serving, self._forced_without = member, ([], 0)
                 self._committed_index = status.raftIndex
+                self._note_log_is_current(self._recovered if status.leader else 0)
                 if time.monotonic() - started_at > SETTLED_AFTER_S:
                     self._failed_runs = 0
                 with contextlib.suppress(Unavailable):
@@ -511,6 +515,13 @@ class LedgerProcess:
                 self._folder.set_waiting(None)
             had_no_leader = bool(status and not status.leader)
             await asyncio.sleep(WATCH_EVERY_S if caught_up and self._is_prepared else self._eager_poll_s())
+
+    def _note_log_is_current(self, recovered: int) -> None:
+        """A recovery is made known only once it has a leader. Until then, it needs every member's log."""
+        known = self._folder.known
+        if known.log_recovered != (recovered := max(recovered, known.roster.recovered)):
+            roster = msgspec.structs.replace(known.roster, recovered=recovered)
+            self._folder.remember(roster=roster, log_recovered=recovered)
 
     def _eager_poll_s(self) -> float:
         """A start that takes long may be short of processor time, which polls would take from it."""
@@ -702,8 +713,10 @@ class LedgerProcess:
             version = wal.version(self._folder.ledger)
             if version is None or version != self._log[0]:
                 self._log = (version, await asyncio.to_thread(wal.read, self._folder.ledger))
-            own, ledger_id = self._log[1], self._folder.known.roster.ledger_id
-            return wal.Log() if ledger_id and own.ledger_id not in (0, ledger_id) else own
+            own, roster, recovered = self._log[1], self._folder.known.roster, self._folder.known.log_recovered
+            is_anothers = roster.ledger_id and own.ledger_id not in (0, roster.ledger_id)
+            is_overwritten = recovered is not None and recovered < roster.recovered
+            return wal.Log() if is_anothers or is_overwritten else own
 
 
 async def _restart_on_error(task: Callable[[], Awaitable[None]]) -> None:

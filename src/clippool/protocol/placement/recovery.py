@@ -212,6 +212,16 @@ class DiskHistory(msgspec.Struct):
             self.whole = {}
         return is_old
 
+    def has_missed_loss(self, latest: PartitionMap) -> bool:
+        """Whether an operator has accepted a loss since the last map that this disk logged."""
+        return bool(self.partition_map and self.partition_map.version < latest.accept_loss_before)
+
+    def is_written_off(self, reducer: str, latest: PartitionMap) -> bool:
+        """Whether that loss may be of this disk, since its reducer was given up or has run on another."""
+        last = latest.run_of(reducer)
+        was_replaced = bool(last.incarnation) and not last.is_among(self.runs)
+        return self.has_missed_loss(latest) and (was_replaced or reducer in latest.given_up)
+
     def voted_since(self, partition: int) -> int:
         return self.whole.get(partition, (-1, ""))[0]
 
