@@ -36,7 +36,7 @@ def test_one_draw_of_each_job_may_have_killed_a_worker_that_died_alone():
     assert 4.5 < world.until(lambda: jobs[0].lost) < 5.5
     for job in jobs:
         assert kinds_of(job) == {("CRASHED", True, None): 1, ("PREEMPTED", True, None): len(job.lost) - 1}
-        assert sum(1.5 < row.seconds <= 2 for row in job.lost) >= 2
+        assert sum(0.9 < row.seconds <= 2 for row in job.lost) >= 2
     world.finish()
 
 

@@ -39,8 +39,9 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     age_s = workers.clock_s[own.compress(is_running)] - draws.began[running]
     draws.age[running], draws.is_aged[rows] = age_s.clip(LEAST_AGE_S, MAX_DEADLINE_S), True
     is_new = workers.frames[own] > 1  # a session's first frame tells of an unknown span of time
-    ran_s = np.maximum(draws.age[rows] - earlier_s, 0) * is_new
-    pace.note(state, heard, passed_s, own, ran_s, (told > STARTED) & (told != DENIED) & is_new, now)
+    ages_s = draws.age[rows]
+    ran_s = np.maximum(ages_s - earlier_s, 0) * is_new
+    pace.note(state, heard, passed_s, own, ages_s, ran_s, (told > STARTED) & (told != DENIED) & is_new, now)
     state.heard_at = now
     if heads["is_leaving"].any():
         _leave(state, heard[heads["is_leaving"]])

@@ -31,7 +31,8 @@ def mean_s(state: State) -> float:
 
 def beat_s(state: State) -> float:
     least_s = max(MIN_BEAT_S, np.count_nonzero(state.workers.busy) / MAX_FRAMES_A_SECOND)
-    return min(max(mean_s(state) / BEATS_PER_DRAW, float(least_s)), MAX_BEAT_S)
+    usual_s = min(mean_s(state), 2 * state.longest_s)  # draws that have all just begun may be about to end
+    return min(max(usual_s / BEATS_PER_DRAW, float(least_s)), MAX_BEAT_S)
 
 
 def lead_s(state: State) -> float:
@@ -39,12 +40,20 @@ def lead_s(state: State) -> float:
 
 
 def note(
-    state: State, heard: Array, passed_s: Array, own: Array, ran_s: Array, has_ended: Array, now: float
+    state: State,
+    heard: Array,
+    passed_s: Array,
+    own: Array,
+    ages_s: Array,
+    ran_s: Array,
+    has_ended: Array,
+    now: float,
 ) -> None:
-    """The first two are by worker. The rest are by draw: its worker, and what it did since the last frame."""
+    """The first two are by worker. The rest are by draw: its worker and age, and what it did since the last frame."""
     workers = state.workers
     ends, exposure_s = (np.bincount(own, one, workers.capacity)[heard] for one in (has_ended, ran_s))
     kept = math.exp((state.heard_at - now) / MEMORY_S - ends.sum() / (state.draws.count + MEMORY_DRAWS))
+    state.longest_s = max(kept * state.longest_s, float(ages_s.max(initial=0)))
     state.ends, state.exposure_s = kept * state.ends + ends.sum(), kept * state.exposure_s + exposure_s.sum()
 
     slots = workers.slots[heard]

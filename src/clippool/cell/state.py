@@ -44,6 +44,7 @@ class State:
         self.returned_s = 0.0  # `listened_s` when a worker last came back with an earlier leader's draws
         self.lag_s = 0.0  # how late the latest frames were read
         self.ends = self.exposure_s = 0.0  # as a worker's, for the fleet
+        self.longest_s = 0.0  # the greatest age that a draw has lately had
         self.ended_shards = 0.0  # what the latest scores add up to
 
     def job_row(self, token: int) -> int:
