@@ -38,7 +38,7 @@ SUITES = {
         for score in SCORES
         for shards, rollouts in ((300, 1), (100, 10))
     },
-    "fairly slow": {
+    "fivefold": {
         score: Evaluation(score, 300, 10, slots=(16,) * 200, slow=20, slowness=5) for score in SCORES
     },
     "small": {"twelve jobs": SMALL, "heavy tails": replace(SMALL, sigma=1.2, task_sigma=0.5)},
@@ -46,6 +46,7 @@ SUITES = {
         "even lengths": replace(SOUND, sigma=0.02, ratio=1),
         "heavy tails": replace(SOUND, sigma=1.5),
         "far slower failures": replace(SOUND, ratio=40, draw_s=0.5),
+        "small jobs": replace(SMALL, slow=0, sigma=1.5, task_sigma=0.5, draw_s=1, jobs=40),
         "unlike tasks": replace(SOUND, task_sigma=1.2, shards=12, rollouts=200),
     },
     "main": {
@@ -57,9 +58,7 @@ SUITES = {
 
 
 def main(suite, runs, first_seed=0):
-    print(
-        "trial | bias | covers | width | time of the mean job | of the last | extra | interrupted | wrongly slow"
-    )
+    print("trial | bias | covers | width | mean time | last time | extra | interrupted | wrongly slow")
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as processes:
         for name, evaluation in SUITES[suite].items():
             rows = np.array(list(processes.map(evaluation.run, range(first_seed, first_seed + runs))))

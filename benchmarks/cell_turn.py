@@ -50,9 +50,7 @@ def record(workers=5000, slots=80, mean_s=20, jobs=2000):
         world.run(seconds)
         phases[name] = None, world.take(), len(world.starts)
     running = sum(one.running for one in world.workers)
-    print(
-        f"{len(world.starts) / HOLD_S:,.0f} rollouts a second, and {running / workers / slots:.1%} of the slots run"
-    )
+    print(f"{len(world.starts) / HOLD_S:,.0f} a second, on {running / workers / slots:.1%} of the slots")
     draws = sum(len(job.at_stage(Stage.GRANTED)) for job in world.jobs.values())
     world.new_leader()
     world.run(0.2)

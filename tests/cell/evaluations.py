@@ -1,4 +1,4 @@
-"""Jobs whose draws' lengths depend on their outcomes, run by the real cell and pooled by the real estimator."""
+"""Jobs whose draws' lengths depend on their outcomes, with the real cell and estimator."""
 
 import heapq
 from dataclasses import dataclass
@@ -85,8 +85,9 @@ class Evaluation:
         world.finish(most_s=20_000)
 
         ideals_s, free = [], [0.0] * sum(self.slots[:sound])
+        speed = sum(one.slots / one.slowness for one in world.workers[:sound]) / len(free)
         for own in firsts:
-            ideals_s.append(max(heapq.heapreplace(free, free[0] + one) + one for _, one in own))
+            ideals_s.append(max(heapq.heapreplace(free, free[0] + one) + one for _, one in own) / speed)
         times_s = [job.over_at - began for job in jobs]
         bias, covers, width = np.mean([self._judge(*pair) for pair in zip(jobs, firsts, strict=True)], 0)
         interrupted = sum(one.run.kind == Happened.LOST for one in world.starts) / planned / self.jobs

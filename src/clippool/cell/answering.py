@@ -1,9 +1,11 @@
 """Sends workers the orders that they are owed, each once the changes that it rests on are saved."""
 
+from itertools import chain
+
 import numpy as np
 
 from clippool.cell import pace
-from clippool.cell.columns import Array, are_first, grouped, objects, ranks, sizes_of, totals, where
+from clippool.cell.columns import Array, are_first, cut, grouped, ranks, sizes_of, totals, where
 from clippool.cell.interface import Messages
 from clippool.cell.state import State
 from clippool.wire import fleet
@@ -16,117 +18,112 @@ NO_MESSAGES = Messages(np.zeros(0, np.uint64), np.zeros(0, np.intp), b"")
 NOT_ROLLOUTS = b"this cluster's scheduler runs only functions that are marked @clippool.rollout"
 FIRST_SEATS = 8
 
+Section = tuple[bytes, Array]  # of all the answers, and its size in each
+
 
 def answers(state: State, now: float) -> Messages:
     draws, workers = state.draws, state.workers
-    rows = where(draws.owed != 0)
-    worker, is_saved = draws.worker[rows], draws.number[rows] <= state.jobs.saved[draws.job[rows]]
+    rows = draws.owing.take()
+    rows = rows.compress(draws.owed.take(rows))
+    worker = draws.worker.take(rows)
+    is_saved = draws.number.take(rows) <= state.jobs.saved.take(draws.job.take(rows))
     is_due = workers.is_unanswered.copy()
-    is_due[worker[is_saved]] = True
-    waiting = worker[~is_saved]
-    is_due[waiting[workers.asked_at[waiting] > now - GATHER_S]] = False
+    is_due[worker.compress(is_saved)] = True
+    waiting = worker.compress(~is_saved)
+    is_due[waiting.compress(workers.asked_at.take(waiting) > now - GATHER_S)] = False
     is_due &= workers.is_linked
-    rows, due = rows[is_saved & is_due[worker]], where(is_due)
-    sent = _answer(state, due, grouped(rows, draws.worker[rows])) if len(due) else NO_MESSAGES
+    is_sent, sent = is_saved & is_due.take(worker), NO_MESSAGES
+    draws.owing.add(rows.compress(~is_sent))
+    if len(due := where(is_due)):
+        sent = _answer(state, due, grouped(rows.compress(is_sent), worker.compress(is_sent)))
     return _with_retells(state, sent) if state.retells else sent
 
 
 def _answer(state: State, due: Array, rows: Array) -> Messages:
-    draws, workers = state.draws, state.workers
-    kind = draws.owed[rows]
-    granted, forgotten, others = (
-        rows[kind == Do.GRANT.value],
-        rows[kind == Do.FORGET.value],
-        rows[kind != Do.GRANT.value],
-    )
-    hurried = granted[draws.is_hurried[granted]]
-    ordered = np.concatenate([others, granted, hurried])
-    whose = due.searchsorted(draws.worker[ordered])
-    orders, grants = np.zeros(len(ordered), ORDER), slice(len(others), len(rows))
-    orders["kind"], orders["seat"] = draws.owed[ordered], draws.seat[ordered]
-    draws.owed[rows] = 0
-    state.drop(forgotten)
-    names, briefs, briefed = list[bytes](), list[bytes](), whose[:0]
-    if len(granted):
-        held = state.seated(due)
-        briefed, briefs = _briefs(state, granted, held)
-        _seat(state, granted)
-        orders["seat"][len(others) :], orders["kind"][len(rows) :] = (
-            draws.seat[ordered[len(others) :]],
-            Do.HURRY,
-        )
-        names, briefed = _describe(state, granted, orders[grants]), due.searchsorted(briefed)
-
-    heads, named = np.zeros(len(due), ANSWER), whose[grants][: len(names)]
-    workers.beat_s[due] = np.where(workers.busy[due] > 0, pace.beat_s(state), MAX_BEAT_S)
-    heads["leader"], heads["session"], heads["number"] = (
-        state.leader_id,
-        workers.session[due],
-        workers.answers[due],
-    )
-    heads["beat_s"], heads["orders"] = workers.beat_s[due], np.bincount(whose, minlength=len(due))
-    heads["text_bytes"] = totals(named, sizes_of(names), len(due))
-    heads["briefs_bytes"] = totals(briefed, sizes_of(briefs), len(due))
-    refused = where(workers.is_refused[due])
-    heads["refusal_bytes"][refused] = len(NOT_ROLLOUTS)
+    workers, heads = state.workers, np.zeros(len(due), ANSWER)
+    sections = _orders(state, due, rows) if len(rows) else {}
+    if (is_refused := workers.is_refused.take(due)).any():
+        sections["refusal_bytes"] = NOT_ROLLOUTS * is_refused.sum(), len(NOT_ROLLOUTS) * is_refused
+    heads["leader"], heads["session"] = state.leader_id, workers.session.take(due)
+    heads["number"] = workers.answers.take(due)
+    heads["beat_s"] = workers.beat_s[due] = np.where(workers.busy.take(due), pace.beat_s(state), MAX_BEAT_S)
     workers.answers[due] += 1
     workers.is_unanswered[due] = False
-    pieces = objects([*_each(heads), *_each(orders), *names, *briefs, *[NOT_ROLLOUTS] * len(refused)])
-    places = np.concatenate([np.arange(len(due)), whose, named, briefed, refused])
-    sizes = ANSWER.itemsize + ORDER.itemsize * heads["orders"].astype(np.intp)
-    sizes += heads["text_bytes"] + heads["briefs_bytes"] + heads["refusal_bytes"]
-    return Messages(workers.link[due], sizes, b"".join(grouped(pieces, places).tolist()))
+    total, pieces = np.full(len(due), ANSWER.itemsize), []
+    for name, (data, sizes) in sections.items():
+        heads[name], total = sizes // ORDER.itemsize if name == "orders" else sizes, total + sizes
+        pieces.append(cut(data, sizes.cumsum() - sizes, sizes))
+    parts = zip(heads.view(f"V{ANSWER.itemsize}").tolist(), *pieces, strict=True)
+    return Messages(workers.link.take(due), total, b"".join(chain.from_iterable(parts)))
 
 
-def _each(rows: Array) -> list[bytes]:
-    pieces: list[bytes] = rows.view(np.dtype((np.void, rows.itemsize))).tolist()
-    return pieces
+def _orders(state: State, due: Array, rows: Array) -> dict[str, Section]:
+    """By their fields in ANSWER. A seat is freed, then granted, and then hurried."""
+    draws, sections = state.draws, dict[str, Section]()
+    kind = draws.owed.take(rows)
+    is_grant = kind == Do.GRANT.value
+    granted, others = rows.compress(is_grant), rows.compress(~is_grant)
+    ordered = np.concatenate([others, granted, granted.compress(draws.is_hurried.take(granted))])
+    whose, orders = due.searchsorted(draws.worker.take(ordered)), np.zeros(len(ordered), ORDER)
+    orders["kind"], orders["seat"], draws.owed[rows] = draws.owed.take(ordered), draws.seat.take(ordered), 0
+    state.drop(rows.compress(kind == Do.FORGET.value))
+    if len(granted):
+        grants = slice(len(others), len(rows))
+        own, job = whose[grants], draws.job.take(granted)
+        held = _seat(state, due, granted, own)
+        orders["seat"][grants.start :] = draws.seat.take(ordered[grants.start :])
+        orders["kind"][grants.stop :] = Do.HURRY
+        if names := _describe(state, granted, job, orders[grants]):
+            sections["text_bytes"] = b"".join(names), totals(own, sizes_of(names), len(due))
+        sections["briefs_bytes"] = _briefs(state, due, own, job, held)
+    data = orders.take(whose.argsort(kind="stable")).tobytes()
+    return {"orders": (data, ORDER.itemsize * np.bincount(whose, minlength=len(due))), **sections}
 
 
-def _briefs(state: State, granted: Array, held: Array) -> tuple[Array, list[bytes]]:
-    """The workers that hold no seat of a job that they are granted, and those jobs' briefs."""
-    draws, rows = state.draws, np.concatenate([held, granted])
-    keys = (draws.worker[rows] << 32 | draws.job[rows]) << 1
-    keys[len(held) :] |= 1
-    keys.sort()
-    keys = keys[are_first(keys >> 1) & (keys & 1 == 1)] >> 1
-    return keys >> 32, state.jobs.brief[keys & 0xFFFFFFFF].tolist()
-
-
-def _seat(state: State, rows: Array) -> None:
-    """Each gets its worker's lowest free seat. The rows are in the order of their workers."""
-    seats, worker = state.seats, state.draws.worker[rows]
-    firsts = where(are_first(worker))
-    own, wanted = worker[firsts], np.bincount(are_first(worker).cumsum() - 1)
+def _seat(state: State, due: Array, rows: Array, own: Array) -> Array:
+    """Each grant gets its worker's lowest free seat. Returns the draw that each seat of `due` had before."""
+    seats, wanted = state.seats, np.bincount(own, minlength=len(due))
     while True:
-        sizes, places = seats.size[own], seats.rows_of(own)
-        free, ends = where(seats.draw[places] == 0), sizes.cumsum()
-        first_free = free.searchsorted(ends - sizes)
-        lacking = wanted - (free.searchsorted(ends) - first_free)
+        sizes = seats.size.take(due)
+        held = seats.draw.take(seats.rows_of(due))
+        free, firsts = where(held == 0), sizes.cumsum() - sizes
+        first_free = free.searchsorted(firsts)
+        lacking = wanted - (free.searchsorted(firsts + sizes) - first_free)
         if not len(short := where(lacking > 0)):
             break
-        more = np.maximum(sizes[short] // 4, FIRST_SEATS)
-        seats.resize(own[short], sizes[short] + lacking[short] + more)
-    taken = places[free[first_free.repeat(wanted) + ranks(worker)]]
-    seats.draw[taken], state.draws.seat[rows] = rows, taken - seats.first[worker]
+        seats.resize(due[short], sizes[short] + lacking[short] + np.maximum(sizes[short] // 8, FIRST_SEATS))
+    state.draws.seat[rows] = seat = free.take(first_free.take(own) + ranks(own)) - firsts.take(own)
+    seats.draw[seats.first.take(due.take(own)) + seat] = rows
+    return held
 
 
-def _describe(state: State, rows: Array, orders: Array) -> list[bytes]:
+def _describe(state: State, rows: Array, job: Array, orders: Array) -> list[bytes]:
     """Fills in these grants. Returns their shards' names, or nothing if none has one."""
-    draws, jobs, job = state.draws, state.jobs, state.draws.job[rows]
-    orders["job"], orders["rollout"], orders["draw"] = jobs.token[job], draws.rollout[rows], draws.draw[rows]
-    orders["timeout_s"], orders["urgency"] = (
-        state.groups.timeout_s[state.group_rows(rows)],
-        draws.urgency[rows],
-    )
-    shard = draws.rollout[rows] // jobs.per_shard[job]
-    if not len(named := where(shard < state.names.size[job])):
+    draws, jobs, rollout = state.draws, state.jobs, state.draws.rollout.take(rows)
+    orders["job"], orders["rollout"], orders["draw"] = jobs.token.take(job), rollout, draws.draw.take(rows)
+    orders["timeout_s"] = state.groups.timeout_s.take(state.group_rows(rows))
+    orders["urgency"] = draws.urgency.take(rows)
+    if not state.names.capacity:
         return []
-    names = np.full(len(rows), b"", object)
-    names[named] = state.names.name[state.names.first[job[named]] + shard[named]]
+    shard, names = rollout // jobs.per_shard.take(job), np.full(len(rows), b"", object)
+    named = where(shard < state.names.size.take(job))
+    names[named] = state.names.name.take(state.names.first[job[named]] + shard[named])
     pieces: list[bytes] = names.tolist()
     orders["name_bytes"] = sizes_of(pieces)
     return pieces
+
+
+def _briefs(state: State, due: Array, own: Array, job: Array, held: Array) -> Section:
+    """Of each job that a worker is granted, and holds no seat of."""
+    jobs, sizes = state.jobs, state.seats.size.take(due)
+    width, kind = 2 * jobs.capacity, np.int32 if 2 * jobs.capacity * len(due) < 2**31 else np.int64
+    keys: Array = np.empty(len(held) + len(job), kind)
+    keys[: len(held)] = (np.arange(len(due)) * width).repeat(sizes) + 2 * state.draws.job.take(held)
+    keys[len(held) :] = own * width + 2 * job + 1
+    keys.sort()  # so a grant comes first only if no seat has its worker and job
+    whose, twice = np.divmod(keys.compress(are_first(keys >> 1) & (keys & 1).astype(bool)), width)
+    briefs = jobs.brief.take(twice >> 1).tolist()
+    return b"".join(briefs), totals(whose, sizes_of(briefs), len(due))
 
 
 def _with_retells(state: State, sent: Messages) -> Messages:

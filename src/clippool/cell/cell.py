@@ -28,7 +28,6 @@ from clippool.cell import (
     trials,
     upkeep,
 )
-from clippool.cell.columns import rows_for
 from clippool.cell.dealing import Dealer
 from clippool.cell.frames import Frames
 from clippool.cell.interface import Messages
@@ -89,8 +88,7 @@ class Cell:
         if len(order):
             hearing.hear(state, read, worker, order, now)
         self._may_answer = True
-        if state.jobs.count:
-            self._turn_at = now
+        self._turn_at = min(self._turn_at, now if state.jobs.count else now + IDLE_S)
 
     def turn(self, now: float) -> Changes | None:
         self._now = now
@@ -138,7 +136,7 @@ class Cell:
         )
 
     def on_saved(self, jobs: Tokens, number: int, now: float) -> None:
-        self._state.journal.on_saved(rows_for(self._state.job_rows, jobs), number, now)
+        self._state.journal.on_saved(self._state.jobs_of(jobs), number, now)
         self._may_answer = True
 
     def answers(self, now: float) -> Messages:

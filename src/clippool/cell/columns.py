@@ -25,13 +25,14 @@ class _Columns:
         self._blanks = {name: one for name, one in vars(type(self)).items() if isinstance(one, np.ndarray)}
         self.capacity = 0
 
-    def _rebuild(self, capacity: int, kept: list[slice]) -> None:
+    def _rebuild(self, capacity: int, kept: list[slice], count: int = 0) -> None:
         """The kept rows come first, and the rest are blank."""
         for name, blank in self._blanks.items():
-            old, new = getattr(self, name), blank.repeat(capacity, axis=0)
+            old, new = getattr(self, name), np.zeros((capacity, *blank.shape[1:]), blank.dtype)
             if kept:
-                rows = np.concatenate(list(map(old.__getitem__, kept)))
-                new[: len(rows)] = rows
+                np.concatenate(list(map(old.__getitem__, kept)), out=new[:count])
+            if blank.item(0) != 0:
+                new[count:] = blank
             setattr(self, name, new)
         self.capacity = capacity
 
@@ -53,7 +54,7 @@ class Table(_Columns):
     def add(self, count: int) -> Array:
         if (free := self.capacity - 1 - self.count) < count:
             old = self.capacity
-            self._rebuild(max(old + old // 2, old + count - free), [slice(old)])
+            self._rebuild(max(2 * old, old + count - free), [slice(old)], old)
             self._free = np.concatenate([np.arange(self.capacity - 1, old - 1, -1), self._free])
             free += self.capacity - old
         self.count += count
@@ -61,7 +62,7 @@ class Table(_Columns):
 
     def free(self, rows: Array) -> None:
         for name, blank in self._blanks.items():
-            getattr(self, name)[rows] = blank
+            getattr(self, name)[rows] = blank[0]
         free, self.count = self.capacity - 1 - self.count, self.count - len(rows)
         self._free[free : free + len(rows)] = rows
 
@@ -100,7 +101,7 @@ class Arena(_Columns):
         self.first[owners], self.size[owners] = firsts, sizes
 
     def rows_of(self, owners: Array) -> Array:
-        return spans(self.first[owners], self.size[owners])
+        return spans(self.first.take(owners), self.size.take(owners))
 
     def shrink(self) -> None:
         if SPARSE * self.size.sum() < self.capacity:
@@ -116,8 +117,34 @@ class Arena(_Columns):
         owners = self.size.nonzero()[0]
         firsts, sizes = self.first[owners], self.size[owners]
         self._top = int(sizes.sum())
-        self._rebuild(2 * self._top + more, list(map(slice, firsts.tolist(), (firsts + sizes).tolist())))
+        kept = list(map(slice, firsts.tolist(), (firsts + sizes).tolist()))
+        self._rebuild(2 * self._top + more, kept, self._top)
         self.first[owners] = sizes.cumsum() - sizes
+
+
+class Shortlist:
+    """The rows of a table that may need attention, so that no turn has to read a whole column.
+
+    A row may have changed since it was added, so whoever takes it checks.
+    """
+
+    def __init__(self) -> None:
+        self._parts: list[Array] = []
+
+    def add(self, rows: Array) -> None:
+        if len(rows):
+            self._parts.append(rows)
+
+    def peek(self) -> Array:
+        """Each row once."""
+        if len(self._parts) > 1:
+            self._parts = [distinct(np.concatenate(self._parts))]
+        return self._parts[0] if self._parts else NO_ROWS
+
+    def take(self, *, may_repeat: bool = False) -> Array:
+        rows = np.concatenate([NO_ROWS, *self._parts]) if may_repeat else self.peek()
+        self._parts = []
+        return rows
 
 
 def where(flags: Array) -> Array:
@@ -133,8 +160,16 @@ def cut(data: bytes, firsts: Array, sizes: Array) -> list[bytes]:
     return list(map(data.__getitem__, map(slice, firsts.tolist(), (firsts + sizes).tolist())))
 
 
-def objects(items: list[Any]) -> Array:
-    return np.fromiter(items, object, len(items))
+def fixed(data: bytes, firsts: Array, size: int) -> Array:
+    """The pieces of that size at these places, as items of a void type."""
+    pieces: Array = np.ndarray(len(data) - size + 1, f"V{size}", data, strides=(1,))[firsts]
+    return pieces
+
+
+def cut_objects(data: bytes, firsts: Array, sizes: Array) -> Array:
+    if len(sizes) and sizes[0] and (sizes == sizes[0]).all():
+        return fixed(data, firsts, sizes.item(0)).astype(object)
+    return np.fromiter(cut(data, firsts, sizes), object, len(sizes))
 
 
 def sizes_of(items: list[bytes]) -> Array:
@@ -166,16 +201,18 @@ def before(ordered: Array, values: Array) -> Array:
 
 def ranks(ordered: Array) -> Array:
     """Each item's place in its run of equal keys."""
-    return before(ordered, np.ones(len(ordered), np.intp))
+    places = np.arange(len(ordered))
+    places -= np.maximum.accumulate(places * are_first(ordered))
+    return places
 
 
 def distinct(values: Array) -> Array:
     ordered = np.sort(values)
-    kept: Array = ordered[are_first(ordered)]
+    kept: Array = ordered.compress(are_first(ordered))
     return kept
 
 
 def grouped(rows: Array, keys: Array) -> Array:
     """The rows in the order of their keys."""
-    ordered: Array = rows[keys.argsort(kind="stable")]
+    ordered: Array = rows.take(keys.argsort(kind="stable"))
     return ordered

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from clippool.cell import ending, retries
+from clippool.cell import decks, ending, retries
 from clippool.cell.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
 from clippool.cell.shares import Shares, apportion
 from clippool.cell.state import State
-from clippool.cell.tables import GROUP_SHIFT, OPEN
+from clippool.cell.tables import ACTIVE, OPEN
 from clippool.model.draws import Stage
 from clippool.wire.fleet import MAX_SEATS, Do
 from clippool.wire.work import MAX_BEAT_S
@@ -44,9 +44,8 @@ class Dealer:
         state, jobs, workers = self._state, self._state.jobs, self._state.workers
         if (are_stuck := state.journal.are_stuck(now)).any():
             self._withdraw(are_stuck, now)
-        due = retries.due_reruns(state, now)
-        self._reruns = grouped(due, state.draws.job[due])
-        waiting = state.decks.size + np.bincount(state.draws.job[due], minlength=jobs.capacity)
+        self._reruns = retries.due_reruns(state, now)
+        waiting = jobs.undealt + np.bincount(state.draws.job.take(self._reruns), minlength=jobs.capacity)
         self.supply = np.maximum(np.minimum(waiting, jobs.max_running - jobs.busy), 0)
         self.supply *= ~(are_stuck | jobs.is_out) & (jobs.rests_until <= now)
         self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
@@ -94,49 +93,54 @@ class Dealer:
 
     def _grant(self, served: Array, counts: Array, are_small: Array, worker: Array, now: float) -> None:
         """A job's reruns go before its deck."""
-        state, draws, jobs, decks = self._state, self._state.draws, self._state.jobs, self._state.decks
+        state, draws, jobs = self._state, self._state.draws, self._state.jobs
         self.supply[served] -= counts
-        job, urgency = (
-            served.repeat(counts),
-            np.where(self.are_passing()[served], FIRST, are_small * SOON).repeat(counts),
-        )
+        urgency = np.where(self.are_passing().take(served), FIRST, are_small * SOON).repeat(counts)
+        job = served.repeat(counts)
         rank, rows = ranks(job), np.zeros(len(job), np.intp)
         if len(self._reruns):
-            queued = draws.job[self._reruns]
-            first = queued.searchsorted(job)
-            reruns = queued.searchsorted(job, "right") - first
-            again = where(rank < reruns)
-            rows[again] = self._reruns[taken := first[again] + rank[again]]
-            self._reruns, rank = np.delete(self._reruns, taken), rank - reruns
-            urgency[again] = np.maximum(urgency[again], SOON)
-            has_others = np.count_nonzero(are_sound(state)) > 1
-            is_kept = np.ones(len(job), bool)
-            is_kept[again] = retries.may_run_on(state, rows[again], worker[again], bool(has_others), now)
+            rank, is_kept = self._take_reruns(job, rank, worker, rows, now)
+            urgency = np.maximum(urgency, SOON * (rank < 0))
             job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
         fresh = where(rank >= 0)
-        cards = decks.card[decks.first[job[fresh]] + rank[fresh]]
-        dealt = np.bincount(job[fresh], minlength=jobs.capacity)
-        decks.first += dealt
-        decks.size -= dealt
         new = rows[fresh] = draws.add(len(fresh))
-        draws.job[new], draws.group[new] = job[fresh], cards >> GROUP_SHIFT
-        draws.rollout[new] = cards & (1 << GROUP_SHIFT) - 1
+        draws.job[new] = own = job.take(fresh)
+        draws.rollout[new], draws.group[new] = decks.take(state, own, rank.take(fresh))
         if len(rows):
-            draws.phase[rows], draws.owed[rows], draws.urgency[rows], draws.at[rows] = (
-                OPEN,
-                Do.GRANT,
-                urgency,
-                now,
-            )
-            draws.session[rows], draws.generation[rows] = state.workers.session[worker], jobs.generation[job]
-            draws.rerun[rows], draws.loser[rows], draws.is_aged[rows] = draws.draw[rows] + 1, 0, True
+            draws.phase[rows], draws.urgency[rows], draws.at[rows] = OPEN, urgency, now
+            draws.session[rows] = state.workers.session.take(worker)
+            draws.generation[rows] = jobs.generation.take(job)
+            draws.rerun[rows], draws.loser[rows] = draws.draw.take(rows) + 1, 0
+            draws.owe(rows, Do.GRANT)
+            draws.aged.add(rows)
             state.occupy(rows, worker)
             state.journal.write(rows, Stage.GRANTED)
+
+    def _take_reruns(
+        self, job: Array, rank: Array, worker: Array, rows: Array, now: float
+    ) -> tuple[Array, Array]:
+        """Fills in the `rows` of reruns. Returns the others' ranks in their decks, and which grants stand."""
+        state, is_served = self._state, np.zeros(self._state.jobs.capacity, bool)
+        is_served[job] = True
+        queued = state.draws.job.take(self._reruns)
+        at = where(is_served.take(queued))
+        at = grouped(at, queued.take(at))
+        queued = queued.take(at)
+        first = queued.searchsorted(job)
+        reruns = queued.searchsorted(job, "right") - first
+        again, is_kept = where(rank < reruns), np.ones(len(job), bool)
+        if len(again):
+            rows[again] = self._reruns[taken := at[first[again] + rank[again]]]
+            self._reruns, has_others = np.delete(self._reruns, taken), np.count_nonzero(are_sound(state)) > 1
+            is_kept[again] = retries.may_run_on(state, rows[again], worker[again], bool(has_others), now)
+        return rank - reruns, is_kept
 
     def are_passing(self) -> Array:
         """By job: whether its owner has a busy job of lower priority."""
         jobs = self._state.jobs
-        busy = where(jobs.busy * jobs.audience)
+        if jobs.priority.min() == jobs.priority.max():
+            return np.zeros(jobs.capacity, bool)
+        busy = where((jobs.busy > 0) & (jobs.stage == ACTIVE))
         lowest = np.full(len(self._state.eligibility.owners) + 1, np.iinfo(np.intp).max)
         np.minimum.at(lowest, jobs.owner[busy], jobs.priority[busy])
         flags: Array = jobs.priority > lowest[jobs.owner]
@@ -158,7 +162,6 @@ class Dealer:
 
     def _withdraw(self, are_stuck: Array, now: float) -> None:
         """A job that cannot save must not keep seats from the others. These grants were never sent."""
-        draws = self._state.draws
-        rows = where(draws.owed == Do.GRANT.value)
+        draws, rows = self._state.draws, self._state.unsent()
         rows = rows[are_stuck[draws.job[rows]] & (draws.phase[rows] == OPEN)]
         ending.deny(self._state, rows, now)

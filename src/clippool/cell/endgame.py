@@ -28,44 +28,52 @@ def waiting_grants(state: State) -> Array:
 def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
     """Ask for grants back: for idle slots elsewhere, or if their workers will not soon start them."""
     draws, jobs, workers, matrix = state.draws, state.jobs, state.workers, state.eligibility.matrix
-    asked = waiting[draws.is_recalled[waiting]]
-    rows = waiting[~draws.is_recalled[waiting] & (draws.owed[waiting] == 0)]
-    if not len(rows):
-        return
-    is_sound = are_sound(state)
+    is_asked, is_sound = draws.is_recalled.take(waiting), are_sound(state)
+    asked, rows = waiting.compress(is_asked), waiting.compress(~is_asked & (draws.owed.take(waiting) == 0))
     busy = workers.busy - np.bincount(draws.worker[asked], minlength=workers.capacity)
-    # A worker starts its most urgent grants first, and then its earliest. So these are from its last.
-    rows = rows[np.lexsort((-draws.at[rows], draws.urgency[rows], draws.worker[rows]))]
-    worker, waited_s = draws.worker[rows], now - draws.at[rows]
-    ahead = busy[worker] - 1 - ranks(worker)  # the draws that have or get a slot before it
-    has_no_slot, stale_s = ahead >= workers.slots[worker], STALE_LEADS * pace.lead_s(state) + STALE_S
-    is_wanted = has_no_slot & ~is_sound[worker]
-    is_wanted |= has_no_slot & (waited_s > stale_s + pace.mean_s(state) * (ahead < workers.target[worker]))
-
     idle = totals(workers.kind, np.maximum(workers.slots - workers.busy, 0) * is_sound, len(matrix)) @ matrix
     idle -= np.bincount(jobs.audience[draws.job[asked]], minlength=len(idle))
-    if len(at := where(has_no_slot & ~is_wanted & (idle[jobs.audience[draws.job[rows]]] > 0))):
-        at = at[supply[draws.job[rows[at]]] == 0]
+    may_move = (idle.take(jobs.audience) > 0) & (supply == 0)
+    # A stale grant is recalled at once if its worker has more than it needs, and else after a draw's length.
+    latest = now - STALE_LEADS * pace.lead_s(state) - STALE_S
+    stale_at = np.where(is_sound, latest - pace.mean_s(state) * (busy <= workers.target), np.inf)
+    worker, is_concerned = draws.worker.take(rows), np.zeros(workers.capacity, bool)
+    is_concerned[worker.compress(draws.at.take(rows) < stale_at.take(worker))] = True
+    if may_move.any():
+        is_concerned[worker.compress(may_move.take(draws.job.take(rows)))] = True
+    if not len(rows := rows.compress((is_concerned & (busy > workers.slots)).take(worker))):
+        return
+
+    # A worker starts its most urgent grants first, and then its earliest. So these are from its last.
+    rows = rows[np.lexsort((-draws.at[rows], draws.urgency[rows], draws.worker[rows]))]
+    worker = draws.worker[rows]
+    ahead = busy[worker] - 1 - ranks(worker)  # the draws that have or get a slot before it
+    has_no_slot = ahead >= workers.slots[worker]
+    is_needed = is_sound[worker] & (ahead < workers.target[worker]) & (busy > workers.target)[worker]
+    is_wanted = has_no_slot & (draws.at[rows] < stale_at[worker] - pace.mean_s(state) * is_needed)
+    if len(at := where(has_no_slot & ~is_wanted & may_move[draws.job[rows]])):
         audience = jobs.audience[draws.job[rows[at]]]
         order = np.lexsort((-ahead[at] / np.maximum(workers.slots[worker[at]], 1), audience))
         is_wanted[at[order]] = ranks(audience[order]) < idle[audience[order]]
-    draws.owed[rows[is_wanted]], draws.is_recalled[rows[is_wanted]] = Do.RECALL, True
+    draws.is_recalled[rows[is_wanted]] = True
+    draws.owe(rows[is_wanted], Do.RECALL)
 
 
 def finish(state: State, has_backlog: bool, now: float) -> None:
     """Hurry each job's last draws, and close without them if it can."""
     draws, jobs = state.draws, state.jobs
-    is_dealt = (jobs.left > 0) & (state.decks.size == 0)
+    is_dealt = (jobs.left > 0) & (jobs.undealt == 0)
     is_last = is_dealt & (jobs.left <= (LAST_DRAWS_WITH_BACKLOG if has_backlog else LAST_DRAWS))
     # No scores scatter by more than half of their range.
     may_spare = is_dealt & (jobs.left < MAX_SHIFT * np.sqrt(jobs.size) / 2) & (jobs.left != jobs.unspared)
     if not (is_ending := is_last | may_spare).any():
         return
-    rows = where(is_ending[draws.job])
+    rows = where(is_ending.take(draws.job))
     rows = rows[draws.phase[rows] == OPEN]
     job, owed = draws.job[rows], draws.owed[rows]
     hurried = rows[is_last[job] & ~draws.is_hurried[rows] & (owed != Do.RECALL.value)]
-    draws.is_hurried[hurried], draws.owed[hurried[draws.owed[hurried] == 0]] = True, Do.HURRY
+    draws.is_hurried[hurried] = True
+    draws.owe(hurried[draws.owed[hurried] == 0], Do.HURRY)
 
     rows = rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)]
     ages_s = draws.age[rows] / state.workers.slowness[draws.worker[rows]]

@@ -90,6 +90,7 @@ def _rerun(state: State, rows: Array, due_at: float | Array) -> Array:
     draws.phase[new], draws.draw[new], draws.loser[new] = QUEUED, draws.rerun[old], draws.worker[old]
     draws.at[new] = np.broadcast_to(due_at, rows.shape)[is_needed]
     np.add.at(state.jobs.left, draws.job[new], 1)
+    draws.queued.add(new)
     _close(state, rows)
     return new
 
@@ -98,5 +99,6 @@ def _close(state: State, rows: Array) -> None:
     """Once the row is saved, its worker is told to stop the draw, or to forget it if it has ended."""
     draws = state.draws
     np.subtract.at(state.jobs.left, draws.job[rows], 1)
-    draws.phase[rows], draws.owed[rows] = ENDED, np.where(draws.is_busy[rows], Do.STOP.value, Do.FORGET.value)
+    draws.phase[rows] = ENDED
+    draws.owe(rows, np.where(draws.is_busy.take(rows), Do.STOP.value, Do.FORGET.value))
     state.drop(rows[draws.seat[rows] == NO_SEAT])

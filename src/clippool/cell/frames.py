@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from clippool.cell.columns import Array, cut, totals, where
+from clippool.cell.columns import Array, cut, fixed, totals, where
 from clippool.cell.interface import Messages
 from clippool.model.limits import MAX_DEADLINE_S, MAX_URI_CHARS
 from clippool.wire import fleet
@@ -20,10 +20,11 @@ class Frames:
         sizes, data = messages.sizes, messages.data
         firsts = sizes.cumsum() - sizes
         self.data, self.is_valid = data, sizes >= FRAME.itemsize
-        pieces = cut(data, firsts, np.full(len(sizes), FRAME.itemsize))
-        for at in where(~self.is_valid).tolist():
-            pieces[at] = bytes(FRAME.itemsize)
-        heads = self.heads = np.frombuffer(b"".join(pieces), FRAME)
+        heads = self.heads = np.zeros(len(sizes), FRAME)
+        if self.is_valid.any():
+            heads.view(f"V{FRAME.itemsize}")[self.is_valid] = fixed(
+                data, firsts[self.is_valid], FRAME.itemsize
+            )
         events, scores, text = (heads[name].astype(np.intp) for name in ("events", "scores", "text_bytes"))
         size = FRAME.itemsize + EVENT.itemsize * events + 8 * scores + text + heads["hello_bytes"]
         self.is_valid &= (
@@ -42,7 +43,8 @@ class Frames:
         is_sound &= (told["seconds"] >= 0) & (told["seconds"] <= MAX_DEADLINE_S)
         is_sound &= (told["seat"] < MAX_SEATS) & (told["trace_bytes"] <= MAX_TRACE_BYTES)
         self.is_valid[frame[~is_sound]] = False
-        self._check_text(scores_at + 8 * scores, text * self.is_valid)
+        if text.any():
+            self._check_text(scores_at + 8 * scores, text * self.is_valid)
 
     def _places(self, firsts: Array, sizes: Array, parts: Array) -> Array:
         """Where each event's part of a section begins. A frame whose parts do not add up is invalid."""

@@ -3,12 +3,12 @@
 import numpy as np
 
 from clippool.cell import pace
-from clippool.cell.columns import Array, are_first, cut, objects, where
+from clippool.cell.columns import Array, are_first, cut_objects, where
 from clippool.cell.frames import Frames
 from clippool.cell.state import State
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_DEADLINE_S
-from clippool.wire.fleet import Do, Happened
+from clippool.wire.fleet import Happened
 from clippool.wire.work import MAX_RETRY_S
 
 STARTED, DENIED = Happened.STARTED.value, Happened.DENIED.value
@@ -19,67 +19,80 @@ LEAST_AGE_S = 1e-6  # of a draw that was heard to start
 def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) -> None:
     """The arguments are as `sessions.place` returns them."""
     workers, draws = state.workers, state.draws
-    last = order[are_first(worker[order][::-1])[::-1]]
-    heard, heads = worker[last], frames.heads[last]
-    passed_s = np.minimum(now - workers.heard_at[heard], MAX_DEADLINE_S)
-    offset_s = now - heads["clock_s"]
-    workers.offset_s[heard] = np.minimum(workers.offset_s[heard] + DRIFT * passed_s, offset_s)
-    state.lag_s = np.sort(offset_s - workers.offset_s[heard]).item((len(heard) - 1) // 2)
-    workers.frames[heard], workers.clock_s[heard] = heads["number"].astype(np.int64) + 1, heads["clock_s"]
+    last = order.compress(are_first(worker.take(order)[::-1])[::-1])
+    heard, heads = worker.take(last), frames.heads.take(last)
+    clock_s, waited_s = heads["clock_s"], np.minimum(now - workers.heard_at.take(heard), MAX_DEADLINE_S)
+    workers.offset_s[heard] = offset_s = np.minimum(workers.offset_s[heard] + DRIFT * waited_s, now - clock_s)
+    state.lag_s = np.sort(now - clock_s - offset_s).item((len(heard) - 1) // 2)
+    is_next = workers.frames.take(heard) > 0  # a session's first frame tells of an unknown span of time
+    span_s = np.where(is_next, clock_s - workers.clock_s.take(heard), 0)
+    workers.frames[heard], workers.clock_s[heard] = heads["number"].astype(np.int64) + 1, clock_s
     workers.heard_at[heard], workers.listened_s[heard] = now, state.listened_s
-    workers.asked_at[heard[~workers.is_unanswered[heard]]] = now
+    workers.asked_at[heard.compress(~workers.is_unanswered.take(heard))] = now
     workers.slots[heard], workers.is_unanswered[heard] = heads["slots"], True
+    ended, last_s = _hear_events(state, frames, worker)
 
-    rows = state.seated(heard)
-    rows = rows.compress(draws.told[rows] <= STARTED)
-    earlier_s = draws.age[rows]
-    _hear_events(state, frames, worker)
-    own, told = draws.worker[rows], draws.told[rows]
-    running = rows.compress(is_running := told == STARTED)
-    age_s = workers.clock_s[own.compress(is_running)] - draws.began[running]
-    draws.age[running], draws.is_aged[rows] = age_s.clip(LEAST_AGE_S, MAX_DEADLINE_S), True
-    is_new = workers.frames[own] > 1  # a session's first frame tells of an unknown span of time
-    ages_s = draws.age[rows]
-    ran_s = np.maximum(ages_s - earlier_s, 0) * is_new
-    pace.note(state, heard, passed_s, own, ages_s, ran_s, (told > STARTED) & (told != DENIED) & is_new, now)
+    rows, sizes = state.seats.draw.take(state.seats.rows_of(heard)), state.seats.size.take(heard)
+    draws.aged.add(rows)
+    running = where(draws.told.take(rows) == STARTED)
+    ends = running.searchsorted(sizes.cumsum())
+    rows, counts = rows.take(running), np.diff(ends, prepend=0)
+    ages_s = np.minimum(
+        np.maximum(clock_s.repeat(counts) - draws.began.take(rows), LEAST_AGE_S), MAX_DEADLINE_S
+    )
+    draws.age[rows] = ages_s.astype(np.float32)
+    ran_s = np.diff(np.append(0, np.minimum(ages_s, span_s.repeat(counts)).cumsum()).take(ends), prepend=0)
+    own = heard.searchsorted(ended)
+    ends, last_s = np.bincount(own, minlength=len(heard)), np.bincount(own, last_s, len(heard))
+    pace.note(state, heard, waited_s, ends * is_next, ran_s + last_s * is_next, ages_s.max(initial=0), now)
     state.heard_at = now
     if heads["is_leaving"].any():
         _leave(state, heard[heads["is_leaving"]])
 
 
-def _hear_events(state: State, frames: Frames, worker: Array) -> None:
-    """An event of an empty seat, or of one that has ended, says nothing."""
-    draws, seats, events, own = state.draws, state.seats, frames.events, worker[frames.frame]
-    at = where(events["seat"] < seats.size[own])
-    rows = seats.draw[seats.first[own[at]] + events["seat"][at]]
-    at, rows = at[rows > 0], rows[rows > 0]
-    kind, seconds = events["kind"][at], events["seconds"][at]
+def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Array]:
+    """Returns the worker of each draw that ran and has ended, and how long it ran since its last frame.
 
-    starts = where((kind == STARTED) & (draws.told[rows] == 0))
-    draws.told[rows[starts]] = STARTED
-    draws.began[rows[starts]] = frames.heads["clock_s"][frames.frame[at[starts]]] - seconds[starts]
+    An event of an empty seat, or of one that has ended, says nothing.
+    """
+    draws, seats, events, own = state.draws, state.seats, frames.events, worker.take(frames.frame)
+    if not len(at := where(events["seat"] < seats.size.take(own))):
+        return at, at
+    rows = seats.draw.take(seats.first.take(own.take(at)) + events["seat"][at])
+    told, kind = draws.told.take(rows), events["kind"][at] * (rows > 0)
 
-    ends = where((kind > STARTED) & (draws.told[rows] <= STARTED))
-    ends = ends[rows[ends].argsort(kind="stable")]
-    ends = ends[are_first(rows[ends])]
-    at, rows, kind, seconds = at[ends], rows[ends], kind[ends], seconds[ends]
-    kind[(kind == DENIED) & (draws.told[rows] == STARTED)] = Happened.STOPPED  # a start cannot be taken back
-    draws.told[rows], draws.age[rows], draws.cause[rows] = kind, seconds, events["cause"][at]
-    draws.retry_s[rows] = np.fmin(np.fmax(events["retry_s"][at], 0), MAX_RETRY_S)
-    draws.uri_bytes[rows] = events["uri_bytes"][at]
-    draws.scores[rows] = objects(cut(frames.data, frames.scores_at[at], frames.score_bytes[at]))
-    draws.text[rows] = objects(cut(frames.data, frames.text_at[at], frames.text_bytes[at]))
+    starts = where((kind == STARTED) & (told == 0))
+    begun, places = rows.take(starts), at.take(starts)
+    draws.told[begun] = STARTED
+    draws.began[begun] = frames.heads["clock_s"][frames.frame.take(places)] - events["seconds"][places]
+
+    ends = where((kind > STARTED) & (told <= STARTED))
+    ends = ends.take(rows.take(ends).argsort(kind="stable"))
+    ends = ends.compress(are_first(rows.take(ends)))
+    at, rows, kind = at.take(ends), rows.take(ends), kind.take(ends)
+    events, earlier_s = events.take(at), draws.age.take(rows)
+    kind[(kind == DENIED) & (draws.told.take(rows) == STARTED)] = (
+        Happened.STOPPED
+    )  # a start is not taken back
+    draws.told[rows], draws.age[rows], draws.cause[rows] = kind, events["seconds"], events["cause"]
+    if events["retry_s"].any():
+        draws.retry_s[rows] = np.fmin(np.fmax(events["retry_s"], 0), MAX_RETRY_S)
+    draws.uri_bytes[rows] = events["uri_bytes"]
+    draws.scores[rows] = cut_objects(frames.data, frames.scores_at.take(at), frames.score_bytes.take(at))
+    draws.text[rows] = cut_objects(frames.data, frames.text_at.take(at), frames.text_bytes.take(at))
     state.vacate(rows)
+    draws.ended.add(rows)
+    has_run = kind != DENIED
+    return own.take(at.compress(has_run)), np.maximum(events["seconds"] - earlier_s, 0).compress(has_run)
 
 
 def _leave(state: State, leaving: Array) -> None:
     """They have told of every draw that they began, so the other grants never will."""
-    draws, workers = state.draws, state.workers
+    draws, workers, unsent = state.draws, state.workers, state.unsent()
     workers.has_left[leaving], workers.slots[leaving], workers.target[leaving] = True, 0, 0
-    unsent = where(draws.owed == Do.GRANT.value)
-    unsent = unsent[workers.has_left[draws.worker[unsent]]]
-    rows = np.concatenate([state.seated(leaving), unsent])
+    rows = np.concatenate([state.seated(leaving), unsent[workers.has_left[draws.worker[unsent]]]])
     rows = rows[draws.told[rows] <= STARTED]
     draws.told[rows] = np.where(draws.told[rows], Happened.LOST, DENIED)
     draws.cause[rows] = Cause.PREEMPTED
     state.vacate(rows)
+    draws.ended.add(rows)

@@ -2,16 +2,17 @@
 
 import numpy as np
 
-from clippool.cell.columns import Array, totals, where
+from clippool.cell.columns import Array, Shortlist, totals, where
+from clippool.cell.decks import ROLLOUT_BITS
 from clippool.cell.state import State
-from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, GROUP_SHIFT, LISTED, NO_SEAT, OPEN, QUEUED, TRIAL
+from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SEAT, OPEN, QUEUED, TRIAL
 from clippool.wire.fleet import MAX_SEATS, Do, Happened
 
 
 def check(state: State) -> None:
     draws, jobs, workers, seats = state.draws, state.jobs, state.workers, state.seats
     phase, is_seated, is_unsent = draws.phase, draws.seat != NO_SEAT, draws.owed == Do.GRANT.value
-    is_awaited = np.isin(phase, (QUEUED, LISTED, OPEN))
+    is_awaited = _among(phase, QUEUED, LISTED, OPEN)
     seated, is_granted = where(is_seated), (phase == OPEN) | (phase == TRIAL)
     places = seats.first[draws.worker[seated]] + draws.seat[seated]
     rules: dict[str, bool | np.bool_ | Array] = {
@@ -22,20 +23,20 @@ def check(state: State) -> None:
         "each draw but a queued one has a worker": (workers.key[draws.worker] > 0) == (phase > QUEUED),
         "only an active job awaits draws": jobs.stage[draws.job[is_awaited | is_granted]] == ACTIVE,
         "a job's `left` is its deck and its awaited draws": (
-            jobs.left == state.decks.size + totals(draws.job, is_awaited, jobs.capacity)
+            jobs.left == jobs.undealt + totals(draws.job, is_awaited, jobs.capacity)
         ),
         "a job's busy draws are counted": jobs.busy == totals(draws.job, draws.is_busy, jobs.capacity),
         "a worker's busy draws are counted": workers.busy
         == totals(draws.worker, draws.is_busy, workers.capacity),
         "a draw that has ended is not busy": ~(draws.is_busy & (draws.told > Happened.STARTED.value)),
         "a draw has a seat once its grant is sent": (
-            is_seated == (np.isin(phase, (CLAIMED, ENDED)) | is_granted & ~is_unsent)
+            is_seated == (_among(phase, CLAIMED, ENDED) | is_granted & ~is_unsent)
         ),
         "a seat names its draw": (seats.draw[places] == seated) & (draws.seat[seated] < MAX_SEATS),
         "no other seat is taken": len(state.seated(where(seats.size))) == len(seated),
         "a seat is freed only after its end is told": draws.told[draws.owed == Do.FORGET.value] > 1,
         "only a draw that the table does not await is stopped or forgotten": (
-            phase[np.isin(draws.owed, (Do.STOP, Do.FORGET))] == ENDED
+            phase[_among(draws.owed, Do.STOP, Do.FORGET)] == ENDED
         ),
         "an unsent grant is of its worker's session": (
             draws.session[is_unsent] == workers.session[draws.worker[is_unsent]]
@@ -44,6 +45,9 @@ def check(state: State) -> None:
         == dict(
             zip(workers.link[workers.is_linked].tolist(), where(workers.is_linked).tolist(), strict=True)
         ),
+        "each queued draw is shortlisted": _are_listed(phase == QUEUED, draws.queued),
+        "each order is shortlisted": _are_listed(draws.owed > 0, draws.owing),
+        "each end to act on is shortlisted": _are_listed(is_granted & (draws.told > 1), draws.ended),
         "a rollout has one next draw at most": _are_distinct(_next_draws(state)),
     }
     if broken := [rule for rule, holds in rules.items() if not np.all(holds)]:
@@ -53,10 +57,23 @@ def check(state: State) -> None:
 def _next_draws(state: State) -> Array:
     """The job and rollout of each card, each queued rerun, and each open draw that may need one."""
     draws, decks = state.draws, state.decks
-    rows = where((draws.phase == QUEUED) | np.isin(draws.phase, (LISTED, OPEN)) & (draws.rerun > 0))
+    rows = where(
+        (draws.phase == QUEUED) | ((draws.phase == LISTED) | (draws.phase == OPEN)) & (draws.rerun > 0)
+    )
     jobs = np.arange(len(decks.size))
-    cards = jobs.repeat(decks.size) << 32 | decks.card[decks.rows_of(jobs)] & (1 << GROUP_SHIFT) - 1
+    cards = jobs.repeat(decks.size) << 32 | decks.card[decks.rows_of(jobs)] & ROLLOUT_BITS
     return np.concatenate([draws.job[rows] << 32 | draws.rollout[rows], cards])
+
+
+def _are_listed(flags: Array, shortlist: Shortlist) -> bool:
+    flags = flags.copy()
+    flags[shortlist.peek()] = False
+    return not flags.any()
+
+
+def _among(values: Array, first: int, *others: int) -> Array:
+    flags: Array = values == int(first)
+    return flags | _among(values, *others) if others else flags
 
 
 def _are_distinct(values: Array) -> bool:

@@ -55,19 +55,15 @@ class Journal:
 
     def take(self, now: float) -> Changes | None:
         draws, jobs = self._draws, self._jobs
-        aged = where(draws.is_aged)
-        aged = aged[draws.phase[aged] == OPEN]
+        aged = draws.aged.take(may_repeat=True)
+        aged = aged.compress(draws.phase.take(aged) == OPEN)
         over = where((jobs.left == 0) & (jobs.stage == ACTIVE) & ~jobs.is_over)
         if not (self._rows or len(aged) or len(over) or len(self._probed)):
             return None
-        draws.is_aged[aged], jobs.is_over[over] = False, True
+        jobs.is_over[over] = True
         ages = np.zeros(len(aged) + len(self._probed), AGE)
-        known = ages[: len(aged)]
-        known["rollout"], known["draw"], known["seconds"] = (
-            draws.rollout[aged],
-            draws.draw[aged],
-            draws.age[aged],
-        )
+        for field, column in ("rollout", draws.rollout), ("draw", draws.draw), ("seconds", draws.age):
+            ages[field][: len(aged)] = column.take(aged)
         ages["draw"][len(aged) :] = NO_DRAW
         written = np.concatenate([NO_ROWS, *self._row_jobs])
         jobs.saving_since[written[jobs.written[written] <= jobs.saved[written]]] = now
@@ -79,7 +75,7 @@ class Journal:
             np.frombuffer(b"".join(self._scores), "<f8"),
             np.frombuffer(b"".join(self._text), np.uint8),
             self.runners,
-            jobs.token[np.concatenate([draws.job[aged], self._probed])],
+            jobs.token.take(np.concatenate([draws.job.take(aged), self._probed])),
             ages,
             jobs.token[over],
         )

@@ -10,6 +10,7 @@ from clippool.cell.state import State
 from clippool.cell.tables import BINS, BINS_AN_OCTAVE, LEAST_OCTAVE, OPEN
 from clippool.wire.fleet import Happened
 
+TAIL_DRAWS, TAIL_POWER = 2, 3
 _LEAST_S = np.float32(2.0**LEAST_OCTAVE)
 
 
@@ -53,22 +54,27 @@ def tally(state: State, groups: Array, seconds: Array, weight: float = 1.0) -> N
 def review(state: State, running: Running) -> int:
     """Bring the groups that have running draws up to date, and return how many there are.
 
-    The hazard is Nelson and Aalen's. It leaves out the draws of workers that are known to be slow.
+    The hazard is Nelson and Aalen's. It leaves out the draws of workers that may be slow. Past the
+    longest finished draw it would stay flat, so that a small job could show no worker slow. There it supposes
+    `TAIL_DRAWS` more draws, whose share that runs on falls with the `TAIL_POWER` of their age.
     """
     groups = state.groups
     active = where(np.bincount(running.group))
     place = np.zeros(groups.capacity, np.intp)
     place[active] = np.arange(0, len(active) * BINS, BINS)
-    is_sound = state.workers.slowness[running.worker] == 1
+    is_sound = ~state.workers.is_odd.take(running.worker)
     ages = np.bincount((place[running.group] + running.bins).compress(is_sound), minlength=len(active) * BINS)
     finished = groups.finished[active]
     at_risk = (finished + ages.reshape(-1, BINS).astype(np.float32))[:, ::-1].cumsum(1)[:, ::-1]
     # Many may end within one bin, and each leaves one fewer at risk.
     steps = np.log((at_risk + 0.5) / (np.maximum(at_risk - finished, 0) + 0.5))
-    groups.hazard[active, 1:] = steps.cumsum(1)[:, :-1]
-
     sums = finished.cumsum(1)
     groups.count[active] = count = sums[:, -1]
+    is_tail = (sums == count[:, None]) & (finished == 0) & (sums >= TAIL_DRAWS)
+    steps += (
+        is_tail * np.float32(TAIL_DRAWS * TAIL_POWER * math.log(2) / BINS_AN_OCTAVE) / (at_risk + TAIL_DRAWS)
+    )
+    groups.hazard[active, 1:] = steps.cumsum(1)[:, :-1]
     last = (sums >= 0.99 * count[:, None]).argmax(1)
     groups.p99_s[active] = np.where((count > 0) & (last < BINS - 1), start_of(last + 1), math.inf)
     return len(active)

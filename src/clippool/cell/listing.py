@@ -30,7 +30,7 @@ def statuses(state: State, now: float) -> list[WorkerStatus]:
     own = where(workers.kind)
     speeds = np.full(len(own), np.nan)
     if (is_timed := (workers.finished[own] >= TIMED_DRAWS) & (workers.expected[own, 0] > 0)).any():
-        slownesses = slow.slownesses(state, own[is_timed], Running.of(state))
+        slownesses = slow.slownesses(*slow.counts_of(state, own[is_timed], Running.of(state)))
         speeds[is_timed] = np.median(slownesses) / slownesses
     speeds = np.where(workers.slowness[own] > 1, 1 / workers.slowness[own], speeds)
     order = workers.heard_at[own].argsort()

@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import lengths, scores
+from clippool.cell import decks, lengths, scores
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -14,7 +14,6 @@ from clippool.cell.tables import (
     ACTIVE,
     ALL_SAVED,
     CLAIMED,
-    GROUP_SHIFT,
     LISTED,
     NO_SEAT,
     QUEUED,
@@ -26,11 +25,9 @@ from clippool.model.changes import Loaded
 from clippool.model.draws import Draws, Stage
 from clippool.model.limits import MAX_ESTIMATE, MAX_SINGLE_ROLLOUTS
 from clippool.model.spec import Spec
-from clippool.stopping import order_of
 from clippool.wire.fleet import BRIEF, Brief
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
-BLOCK_SHARDS, MIN_BLOCKS = 32, 4
 NO_LIMIT = 2**40
 
 
@@ -64,11 +61,17 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         group_of = spec.group_index()
         is_fresh = ~loaded.is_done
         is_fresh[loaded.draws.array["rollout"]] = False
-        _shuffle(state, job, is_fresh, group_of)
+        decks.begin(state, job, is_fresh)
         if loaded.draws.rows:
             _read_draws(state, job, loaded, group_of, now)
         if loaded.sample.rows:
-            _learn(state, job, loaded.sample, group_of, loaded.is_done.sum() / len(loaded.sample.array))
+            _learn(
+                state,
+                job,
+                loaded.sample,
+                group_of,
+                np.count_nonzero(loaded.is_done) / len(loaded.sample.array),
+            )
 
 
 def _describe(state: State, job: int, loaded: Loaded) -> None:
@@ -118,28 +121,6 @@ def _packed(spec: Spec, declared: dict[str, float] | None) -> bytes:
     )
 
 
-def _shuffle(state: State, job: int, is_fresh: Array, group_of: Array) -> None:
-    """Shards come in the seed's order, a block at a time, and a block's rollouts in a random order.
-
-    Jobs often share a seed, and workers come in the same order. Each would otherwise get the same shards in
-    every job, or few shards in one job, and be judged for their difficulty.
-    """
-    spec, per_shard = state.jobs.spec[job], state.jobs.per_shard.item(job)
-    if is_fresh.any():
-        shards = order_of(spec)
-        firsts = (shards * per_shard | group_of[shards] << GROUP_SHIFT).astype(np.uint32)
-        cards = (firsts[:, None] + np.arange(per_shard, dtype=np.uint32)).ravel()
-        block = min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS) * per_shard
-        whole = (len(cards) // block - 1) * block
-        blocks = cards[:whole].reshape(-1, block)
-        state.random.permuted(blocks, axis=1, out=blocks)
-        state.random.shuffle(cards[whole:])
-        if not is_fresh.all():
-            cards = cards[is_fresh[cards & (1 << GROUP_SHIFT) - 1]]
-        own = state.decks.reserve(job, len(cards))
-        state.decks.card[own], state.jobs.left[job] = cards, len(cards)
-
-
 def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: float) -> None:
     """Each open draw is awaited. A rollout with no score gets one rerun, after its last open draw if any."""
     draws, table, is_real = state.draws, loaded.draws.array, ~loaded.is_void
@@ -173,6 +154,7 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
         getattr(draws, name)[listed] = table[name][opened]
     state.occupy(listed, _workers_of(state, table["runner"][opened], loaded.draws, now))
     state.jobs.left[job] += len(rows)
+    draws.queued.add(queued)
     if is_scored.any():
         _learn(state, job, loaded.draws.take(where(is_scored)), group_of, 1)
 
@@ -214,7 +196,7 @@ def remove(state: State, token: int) -> None:
     if len(ids := state.unread.get(token, [])) > 1:
         del ids[0]
         return
-    if jobs.stage[job] == ACTIVE and (jobs.busy[job] or jobs.left[job] > state.decks.size[job]):
+    if jobs.stage[job] == ACTIVE and (jobs.busy[job] or jobs.left[job] > jobs.undealt[job]):
         suspend(state, job)
     state.unread.pop(token, None)
     state.must_match |= jobs.stage[job] == UNREAD

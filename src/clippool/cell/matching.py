@@ -6,7 +6,7 @@ A `Hello` and a job may come in either order, so a draw waits as CLAIMED or LIST
 import numpy as np
 
 from clippool.cell import ending
-from clippool.cell.columns import Array, distinct, where
+from clippool.cell.columns import Array, are_first, distinct, where
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SESSION, OPEN, UNREAD
 from clippool.model.causes import Cause
@@ -31,16 +31,20 @@ def match(state: State, now: float) -> None:
 
 
 def _pair(state: State, rows: Array) -> None:
-    """The listed ones come first, and so does each in its pair."""
-    draws = state.draws
-    whose = draws.worker[rows] << 32 | draws.job[rows]
-    which = draws.rollout[rows].astype(np.int64) << 32 | draws.draw[rows]
-    order = np.lexsort((which, whose))
-    rows, whose, which = rows[order], whose[order], which[order]
-    at = where((whose[1:] == whose[:-1]) & (which[1:] == which[:-1]))
-    listed, claimed = rows[at], rows[at + 1]
-    is_pair = (draws.phase[listed] == LISTED) & (draws.session[listed] == draws.session[claimed])
-    listed, claimed = listed[is_pair], claimed[is_pair]
+    """They are sorted by a hash that no worker can foresee, with the listed one of each pair first."""
+    draws, keys = state.draws, np.zeros(len(rows), np.uint64)
+    names = [draws.worker, draws.job, draws.rollout, draws.draw, draws.session]
+    for column, factor in zip(
+        names, state.random.integers(2**64, size=len(names), dtype=np.uint64), strict=True
+    ):
+        keys += column.take(rows).astype(np.uint64) * factor
+    order = (keys << np.uint64(1) | (draws.phase.take(rows) == CLAIMED)).argsort()
+    at = where(~are_first(keys.take(order)))
+    listed, claimed = rows.take(order.take(at - 1)), rows.take(order.take(at))
+    is_pair = (draws.phase.take(listed) == LISTED) & (draws.phase.take(claimed) == CLAIMED)
+    for column in names:
+        is_pair &= column.take(listed) == column.take(claimed)
+    listed, claimed = listed.compress(is_pair), claimed.compress(is_pair)
     for name in _FROM_TABLE:
         column = getattr(draws, name)
         column[claimed] = column[listed]
@@ -48,13 +52,16 @@ def _pair(state: State, rows: Array) -> None:
     draws.age[claimed] = np.where(
         draws.is_busy[claimed], np.fmax(draws.age[claimed], draws.age[listed]), draws.age[claimed]
     )
+    draws.aged.add(claimed)
+    draws.ended.add(claimed[~draws.is_busy[claimed]])
     state.drop(listed)
 
 
 def _turn_away(state: State, rows: Array) -> None:
     """They have ended or are void, unless a later leader granted them. So they await proof that none has."""
     draws, jobs = state.draws, distinct(state.draws.job[rows])
-    draws.phase[rows], draws.owed[rows], draws.number[rows] = ENDED, Do.STOP, state.journal.number
+    draws.phase[rows], draws.number[rows] = ENDED, state.journal.number
+    draws.owe(rows, np.where(draws.is_busy[rows], Do.STOP.value, Do.FORGET.value))
     state.journal.probe(jobs[state.jobs.stage[jobs] == ACTIVE])
 
 

@@ -40,21 +40,16 @@ def lead_s(state: State) -> float:
 
 
 def note(
-    state: State,
-    heard: Array,
-    passed_s: Array,
-    own: Array,
-    ages_s: Array,
-    ran_s: Array,
-    has_ended: Array,
-    now: float,
+    state: State, heard: Array, passed_s: Array, ends: Array, exposure_s: Array, longest_s: float, now: float
 ) -> None:
-    """The first two are by worker. The rest are by draw: its worker and age, and what it did since the last frame."""
-    workers = state.workers
-    ends, exposure_s = (np.bincount(own, one, workers.capacity)[heard] for one in (has_ended, ran_s))
-    kept = math.exp((state.heard_at - now) / MEMORY_S - ends.sum() / (state.draws.count + MEMORY_DRAWS))
-    state.longest_s = max(kept * state.longest_s, float(ages_s.max(initial=0)))
-    state.ends, state.exposure_s = kept * state.ends + ends.sum(), kept * state.exposure_s + exposure_s.sum()
+    """By worker: the time since its last frame, and its draws' ends and running time since then."""
+    workers, count = state.workers, int(ends.sum())
+    kept = math.exp((state.heard_at - now) / MEMORY_S - count / (state.draws.count + MEMORY_DRAWS))
+    state.ends, state.exposure_s = (
+        kept * state.ends + count,
+        kept * state.exposure_s + float(exposure_s.sum()),
+    )
+    state.longest_s = max(kept * state.longest_s, float(longest_s))
 
     slots = workers.slots[heard]
     fading = np.exp(-ends / (slots + MEMORY_DRAWS))

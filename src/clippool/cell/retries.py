@@ -106,10 +106,11 @@ def hand_back(state: State, rows: Array, now: float) -> None:
 
 def due_reruns(state: State, now: float) -> Array:
     """Those that may be dealt. It gives up the ones that have had all their tries."""
-    draws, rows = state.draws, state.in_phase(QUEUED)
+    draws, rows = state.draws, state.draws.queued.take()
     if not len(rows):
         return rows
-    rows = rows[draws.at[rows] <= now]
+    draws.queued.add(rows := rows.compress(draws.phase.take(rows) == QUEUED))
+    rows = rows.compress(draws.at.take(rows) <= now)
     most = state.jobs.max_attempts[draws.job[rows]]
     is_spent = (draws.failures[rows] >= most) | (
         draws.deaths[rows] >= DEATHS_PER_FAILURE * np.maximum(most, 3)

@@ -72,7 +72,7 @@ def _are_sound(hellos: list[Hello]) -> Array:
 def _forget_seats(state: State, greeted: Array) -> None:
     """Their open draws wait to be claimed again, and the `Hello` tells of all the rest."""
     draws = state.draws
-    unsent = where(draws.owed == fleet.Do.GRANT.value)
+    unsent = state.unsent()
     rows = np.concatenate([state.seated(greeted), unsent[np.isin(draws.worker[unsent], greeted)]])
     is_open = draws.phase[rows] == OPEN
     state.drop(rows[~is_open])
@@ -85,13 +85,13 @@ def _forget_seats(state: State, greeted: Array) -> None:
 
 def _claim(state: State, greeted: Array, hellos: list[Hello], now: float) -> None:
     draws, (held, whose) = state.draws, _held(hellos)
-    jobs = rows_for(state.job_rows, held["job"])
+    jobs = state.jobs_of(held["job"])
     if len(doubtful := where(state.jobs.stage[jobs] != ACTIVE)):
         for at, token in dict.fromkeys(
             zip(whose[doubtful].tolist(), held["job"][doubtful].tolist(), strict=True)
         ):
             _ask_about(state, token, hellos[at].jobs[token])
-        jobs = rows_for(state.job_rows, held["job"])
+        jobs = state.jobs_of(held["job"])
     sizes, seats, workers = np.zeros(len(greeted), np.intp), held["seat"].astype(np.intp), greeted[whose]
     np.maximum.at(sizes, whose, seats + 1)
     state.seats.resize(greeted, sizes)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from clippool.cell import ending, lengths, retries, scores, slow, trials
-from clippool.cell.columns import Array, where
+from clippool.cell.columns import Array
 from clippool.cell.state import State
 from clippool.cell.tables import ENDED, OPEN, TRIAL
 from clippool.model.causes import Cause
@@ -14,10 +14,10 @@ SCORED = Happened.SCORED.value
 
 def settle(state: State, now: float) -> None:
     draws = state.draws
-    if not len(rows := where(draws.told >= SCORED)):
+    if not len(rows := draws.ended.take()):
         return
-    phase = draws.phase[rows]
-    draws.owed[rows[phase == ENDED]] = Do.FORGET
+    phase = draws.phase.take(rows) * (draws.told.take(rows) >= SCORED)
+    draws.owe(rows[phase == ENDED], Do.FORGET)
     rows = rows[(phase == OPEN) | (phase == TRIAL)]
     if not len(rows):
         return
@@ -34,8 +34,8 @@ def settle(state: State, now: float) -> None:
 
 def _count(state: State, rows: Array, now: float) -> None:
     draws, worker = state.draws, state.draws.worker[rows]
-    groups, seconds, is_sound = state.group_rows(rows), draws.age[rows], state.workers.slowness[worker] == 1
-    slow.note_finished(state, worker, groups, seconds)
+    groups, seconds, is_sound = state.group_rows(rows), draws.age[rows], ~state.workers.is_odd.take(worker)
+    slow.note_ended(state, worker, groups, seconds, is_finished=True)
     lengths.tally(state, groups[is_sound], seconds[is_sound])
     retries.note_success(state, rows, now)
     np.add.at(state.workers.shards, worker, shards := 1 / state.jobs.per_shard[draws.job[rows]])

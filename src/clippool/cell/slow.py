@@ -1,12 +1,12 @@
 """Finds slow workers by one log-rank test across all jobs, and moves their draws off the jobs' ends.
 
 With H the cumulative hazard of a draw's group, a worker that is s times slow and whose draws have run for
-times t should have finished E(s) = sum H(t / s) of them. If it has finished O, the log likelihood ratio for a
-hazard of `RATE` times that is (1 - RATE) E + O log(RATE). The test takes s to be about 3, so that only a
-large difference counts. The worker's slowness is then the s at which E(s) = O.
+times t should have finished E(s) = sum H(t / s) of them. If it has finished O, its *slowness* is the s at
+which E(s) = O. With E = E(1), the log likelihood ratio against a slowness of 1 is E - O + O log(O / E).
+A worker is slow once that is past `EVIDENCE`, and its slowness is past 3. A slow worker's draws are the
+longest, and would hide each other. So from a third of that evidence it is *odd*, and its draws are left out
+of H.
 """
-
-import math
 
 import numpy as np
 
@@ -17,10 +17,12 @@ from clippool.cell.lengths import Running, bins_of
 from clippool.cell.state import State
 from clippool.cell.tables import BINS, BINS_AN_OCTAVE, OPEN, SHIFTS
 from clippool.model.causes import Cause
+from clippool.model.limits import MAX_SHARDS
 
-MARGIN = 6  # in bins, which is a factor of 2.8 to 3.4
-RATE, EVIDENCE = 0.25, 12.0
-MAX_HAZARD = 5.0  # of one draw, so that it takes several to show a worker slow
+SLOW, EVIDENCE = 3.0, 12.0
+LEAST_FINISHED = 0.2  # is added to O, since no slowness explains a worker that has finished nothing
+LIKE_DRAWS = 16  # the weight of the other odd workers' finished draws, in a worker's slowness
+MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
 PAUSE_S = 1.0  # a busy machine can hold up all its draws for this long, which shows nothing of its speed
 MEMORY_SLOTS, MEMORY_DRAWS = (
     2,
@@ -29,42 +31,50 @@ MEMORY_SLOTS, MEMORY_DRAWS = (
 MIN_WORKERS = 3  # to tell which is the odd one
 FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
-_AT_MARGIN = SHIFTS.tolist().index(MARGIN)
 
 
 def hazards(state: State, groups: Array, bins: Array) -> Array:
-    found: Array = state.groups.hazard.reshape(-1).take(groups * BINS + bins.clip(0, BINS - 1))
+    found: Array = state.groups.hazard.reshape(-1).take(
+        groups * BINS + np.minimum(np.maximum(bins, 0), BINS - 1)
+    )
     return np.minimum(found, MAX_HAZARD)
 
 
-def note_finished(state: State, worker: Array, groups: Array, seconds: Array) -> None:
+def _excused(state: State, groups: Array, seconds: Array) -> Array:
+    return hazards(state, groups, bins_of(seconds - np.float32(PAUSE_S)))
+
+
+def note_ended(state: State, worker: Array, groups: Array, seconds: Array, *, is_finished: bool) -> None:
     workers, own = state.workers, distinct(worker)
     place = own.searchsorted(worker)
+    counts = np.bincount(place) * is_finished
+    kept = np.exp(-counts / (MEMORY_SLOTS * workers.slots.take(own) + MEMORY_DRAWS))
+    workers.finished[own] = workers.finished.take(own) * kept + counts
+    workers.excused[own] = workers.excused.take(own) * kept + np.bincount(
+        place, _excused(state, groups, seconds)
+    )
     expected = _sums(state, place, groups, bins_of(seconds), len(own))
-    counts = np.bincount(place)
-    kept = np.exp(-counts / (MEMORY_SLOTS * workers.slots[own] + MEMORY_DRAWS))
-    workers.finished[own] = workers.finished[own] * kept + counts
-    workers.expected[own] = workers.expected[own] * kept[:, None] + expected
+    workers.expected[own] = workers.expected.take(own, axis=0) * kept[:, None] + expected
 
 
 def _sums(state: State, place: Array, groups: Array, bins: Array, count: int) -> Array:
     """E at each of `SHIFTS`, for so many workers."""
     each = hazards(state, groups[:, None], bins[:, None] - SHIFTS)
     cells = place[:, None] * len(SHIFTS) + np.arange(len(SHIFTS))
-    return np.bincount(cells.ravel(), each.ravel(), count * len(SHIFTS)).reshape(count, -1)
+    return np.bincount(cells.ravel(), each.ravel(), count * len(SHIFTS)).reshape(-1, len(SHIFTS))
 
 
-def slownesses(state: State, own: Array, running: Running) -> Array:
-    """Of these workers, which are in order. For one that has finished nothing, it is the least that fits."""
-    is_own = np.zeros(state.workers.capacity, bool)
-    is_own[own] = True
-    at = where(is_own[running.worker])
+def counts_of(state: State, own: Array, running: Running) -> tuple[Array, Array]:
+    """E at each of `SHIFTS`, and O, of these workers, which are in order."""
+    at = _draws_of(state, own, running)
     sums = _sums(state, own.searchsorted(running.worker[at]), running.group[at], running.bins[at], len(own))
-    excess = (
-        np.log(state.workers.expected[own] + sums + 0.5) - np.log(state.workers.finished[own] + 1)[:, None]
-    )
+    return state.workers.expected[own] + sums, state.workers.finished[own]
+
+
+def slownesses(expected: Array, finished: Array) -> Array:
+    excess = np.log(np.maximum(expected, LEAST_FINISHED / 4) / (finished[:, None] + LEAST_FINISHED))
     last = ((excess > 0).sum(1) - 1).clip(0, len(SHIFTS) - 2)
-    above, below = excess[np.arange(len(own)), last], excess[np.arange(len(own)), last + 1]
+    above, below = excess[np.arange(len(last)), last], excess[np.arange(len(last)), last + 1]
     part = (above / np.maximum(above - below, 1e-9)).clip(0, 1)
     # A hazard is read at the start of its bin, which is half a bin early on average.
     found: Array = 2 ** ((SHIFTS[last] + part * (SHIFTS[1] - SHIFTS[0]) + 0.5) / BINS_AN_OCTAVE)
@@ -76,37 +86,65 @@ def review(state: State, running: Running, now: float) -> None:
     is_present, is_slow = are_present(state), workers.slowness > 1
     if 2 * np.count_nonzero(is_slow & is_present) >= np.count_nonzero(is_present):
         clear(state, where(is_slow & is_present))  # they are what the fleet now is
-    each = hazards(state, running.group, bins_of(running.age_s - np.float32(PAUSE_S)) - MARGIN)
-    expected = workers.expected[:, _AT_MARGIN] + np.bincount(running.worker, each, workers.capacity)
+    each = _excused(state, running.group, running.age_s)
+    expected: Array = workers.excused + np.bincount(running.worker, each, workers.capacity)
     compared = where(is_present & (workers.slowness == 1) & (expected + workers.finished > 0))
     if len(compared) + np.count_nonzero(is_slow & is_present) >= MIN_WORKERS and len(compared) > 1:
         # If most look slow, the hazard is off: a few are too fast, or a rare kind of outcome takes very long.
         expected, finished = expected[compared], workers.finished[compared]
         usual = max(np.sort(expected / np.maximum(finished, 1e-3))[len(compared) // 2], 1)
-        evidence = (1 - RATE) * expected / usual + math.log(RATE) * finished
-        for worker, own in zip(
-            compared[evidence > EVIDENCE].tolist(), evidence[evidence > EVIDENCE], strict=True
-        ):
-            if own > EVIDENCE * _dispersion(state, running.rows[running.worker == worker]):
-                workers.slowness[worker], workers.trials[worker], workers.trial_at[worker] = 2, 0, now
-    if len(slow := where(workers.slowness > 1)):
-        # Its evidence goes as its draws are stopped, so the estimate never falls.
-        workers.slowness[slow] = np.maximum(workers.slowness[slow], slownesses(state, slow, running))
+        expected = expected / usual + 1e-9
+        evidence = expected - finished + finished * np.log(np.maximum(finished, 1e-9) / expected)
+        evidence *= expected > 2 * finished
+        workers.is_odd[compared] = evidence > EVIDENCE / 3
+        if len(at := where(evidence > EVIDENCE)):
+            own_expected, own_finished = counts_of(state, compared[at], running)
+            at = at[slownesses(own_expected, own_finished + 1) > SLOW]
+            found = compared[at][evidence[at] > EVIDENCE * _dispersions(state, compared[at], running)]
+            workers.slowness[found], workers.trials[found], workers.trial_at[found] = SLOW, 0, now
+    if (workers.slowness > 1).any():
+        _estimate(state, running)
         _stop(state, running, now)
 
 
-def _dispersion(state: State, rows: Array) -> float:
-    """How many of one worker's draws are worth one independent draw. A long task makes all its draws long."""
-    job = state.draws.job[rows]
-    per_shard = state.jobs.per_shard[job]
-    _, shard, counts = np.unique(job << 32 | state.draws.rollout[rows] // per_shard, False, True, True)
-    return max(float((counts[shard] ** 2 / per_shard).mean()), 1) if len(rows) else 1
+def _estimate(state: State, running: Running) -> None:
+    """Each slow worker is taken to be like the other odd ones, until its own draws show otherwise.
+
+    Those that are found first have by chance drawn slow outcomes. Judged alone they would seem slower than
+    they are, their ages would say too little, and the quick outcomes of the rest would not be made up for.
+    """
+    workers, odd = state.workers, where(state.workers.is_odd)
+    expected, finished = counts_of(state, odd, running)
+    share = LIKE_DRAWS / max(finished.sum(), LIKE_DRAWS)
+    expected, finished = (one + share * (one.sum(0) - one) for one in (expected, finished))
+    is_slow = workers.slowness[odd] > 1
+    workers.slowness[odd[is_slow]] = np.maximum(slownesses(expected, finished)[is_slow], SLOW)
+
+
+def _draws_of(state: State, own: Array, running: Running) -> Array:
+    """Their places in `running`."""
+    is_own = np.zeros(state.workers.capacity, bool)
+    is_own[own] = True
+    return where(is_own.take(running.worker))
+
+
+def _dispersions(state: State, own: Array, running: Running) -> Array:
+    """How many of each one's draws are worth an independent draw. A long task makes all its draws long."""
+    at = _draws_of(state, own, running)
+    rows, place = running.rows[at], own.searchsorted(running.worker[at])
+    per_shard = state.jobs.per_shard[job := state.draws.job[rows]]
+    keys = (place * state.jobs.capacity + job) * MAX_SHARDS + state.draws.rollout[rows] // per_shard
+    _, shard, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    sums = np.bincount(place, counts[shard] ** 2 / per_shard, len(own))
+    found: Array = np.maximum(sums / np.maximum(np.bincount(place, minlength=len(own)), 1), 1)
+    return found
 
 
 def clear(state: State, own: Array) -> None:
     """Their draws so far are no longer held against them."""
     workers = state.workers
-    workers.slowness[own], workers.finished[own], workers.expected[own] = 1, 0, 0
+    workers.slowness[own], workers.finished[own] = 1, 0
+    workers.expected[own] = workers.excused[own] = workers.is_odd[own] = 0
 
 
 def _stop(state: State, running: Running, now: float) -> None:
@@ -128,4 +166,6 @@ def _stop(state: State, running: Running, now: float) -> None:
         quick <= np.maximum(QUICK_DRAWS * np.sqrt(jobs.size[job]), MIN_QUICK_DRAWS)
     )
     may_stop &= has_others & jobs.may_hedge[job] & (jobs.left[job] <= 2 * jobs.busy[job])
+    at = at[may_stop]
+    note_ended(state, running.worker[at], running.group[at], running.age_s[at], is_finished=False)
     ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)

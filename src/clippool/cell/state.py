@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from clippool.cell.columns import Array, where
+from clippool.cell.columns import Array, rows_for, where
 from clippool.cell.eligibility import Eligibility
 from clippool.cell.journal import Journal
 from clippool.cell.tables import (
@@ -20,6 +20,7 @@ from clippool.cell.tables import (
     WorkerTable,
 )
 from clippool.model.draws import Runner
+from clippool.wire.fleet import Do
 
 
 class State:
@@ -31,6 +32,7 @@ class State:
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, now)
         self.job_rows: dict[int, int] = {}  # by token
+        self._guesses: Array = np.zeros(0, np.intp)
         self.worker_rows: dict[int, int] = {}  # by key
         self.link_rows: dict[int, int] = {}  # the workers whose sessions go on
         self.unread: dict[
@@ -55,6 +57,16 @@ class State:
                 arena.fit(self.jobs.capacity)
         return job
 
+    def jobs_of(self, tokens: Array) -> Array:
+        """The row of each, or 0. Most are found by their tokens' last bits."""
+        if len(self._guesses) < self.jobs.capacity or len(self._guesses) > 16 * self.jobs.capacity:
+            self._guesses = np.zeros(4 << self.jobs.capacity.bit_length(), np.intp)
+        places = (tokens & np.uint64(len(self._guesses) - 1)).astype(np.intp)
+        rows: Array = self._guesses.take(places) % self.jobs.capacity
+        if len(missed := where(self.jobs.token.take(rows) != tokens)):
+            rows[missed] = self._guesses[places[missed]] = rows_for(self.job_rows, tokens[missed])
+        return rows
+
     def worker_row(self, key: int, runner: Runner, now: float) -> int:
         if not (worker := self.worker_rows.get(key, 0)):
             workers = self.workers
@@ -76,12 +88,17 @@ class State:
         rows: Array = self.seats.draw[self.seats.rows_of(workers)]
         return rows.compress(rows > 0)
 
+    def unsent(self) -> Array:
+        """The grants that await their saving."""
+        rows = self.draws.owing.peek()
+        return rows.compress(self.draws.owed.take(rows) == Do.GRANT.value)
+
     def in_phase(self, phase: int) -> Array:
         return where(self.draws.phase == phase)
 
     def group_rows(self, rows: Array) -> Array:
         """In `groups`, of these draws."""
-        found: Array = self.groups.first[self.draws.job[rows]] + self.draws.group[rows]
+        found: Array = self.groups.first.take(self.draws.job.take(rows)) + self.draws.group.take(rows)
         return found
 
     def occupy(self, rows: Array, workers: Array) -> None:
@@ -92,7 +109,7 @@ class State:
 
     def vacate(self, rows: Array) -> None:
         """These draws are no longer busy, if they were."""
-        if len(rows := rows[self.draws.is_busy[rows]]):
+        if len(rows := rows.compress(self.draws.is_busy.take(rows))):
             self.draws.is_busy[rows] = False
             np.subtract.at(self.workers.busy, self.draws.worker[rows], 1)
             np.subtract.at(self.jobs.busy, self.draws.job[rows], 1)
@@ -108,8 +125,8 @@ class State:
             self.unseat(rows)
             self.draws.free(rows)
 
-    def clear_job(self, job: int | Array) -> None:
+    def clear_job(self, job: int) -> None:
         """Give back the ranges of a job that is no longer active."""
         for arena in self.decks, self.names, self.groups, self.moments:
             arena.size[job] = 0
-        self.jobs.left[job] = 0
+        self.jobs.left[job], self.jobs.undealt[job], self.jobs.packs[job] = 0, 0, None

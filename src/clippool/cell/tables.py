@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from clippool.cell.columns import Arena, Table, column
+from clippool.cell.columns import Arena, Array, Shortlist, Table, column
 
 # A draw's phase says what the job's table and its worker have to do with it.
 FREE = 0
@@ -22,7 +22,6 @@ REMOVED = 3
 
 NO_SEAT = NO_SESSION = -1
 ALL_SAVED = np.iinfo(np.intp).max
-GROUP_SHIFT = 21  # a deck has a rollout's number in so many bits, and its group above them
 BINS, BINS_AN_OCTAVE, LEAST_OCTAVE = 88, 4, -5  # of lengths, from 31 ms to 36 hours
 SHIFTS = np.arange(-12, 33, 3)  # in bins: the slownesses that each worker is tried at, from 1/8 to 180
 
@@ -53,7 +52,6 @@ class DrawTable(Table):
     is_busy = column(bool)  # it has or awaits a slot, as far as is known
     began = column(np.float64)  # by its worker's clock
     age = column(np.float32)  # at its worker's last frame or its end. 0 before its start, and NaN if unknown
-    is_aged = column(bool)  # the replicas have not been sent that age
     cause = column(np.uint8)
     retry_s = column(np.float32)
     scores = column(object, b"")
@@ -67,6 +65,18 @@ class DrawTable(Table):
     urgency = column(np.uint8)
     is_hurried = column(bool)
     is_recalled = column(bool)
+
+    def shrink(self) -> None:
+        super().shrink()
+        if not self.count:
+            self.queued = Shortlist()
+            self.ended = Shortlist()  # their workers have told of ends that are not yet acted on
+            self.aged = Shortlist()  # the replicas have not been sent their ages
+            self.owing = Shortlist()
+
+    def owe(self, rows: Array, order: int | Array) -> None:
+        self.owed[rows] = order
+        self.owing.add(rows)
 
 
 class JobTable(Table):
@@ -94,7 +104,9 @@ class JobTable(Table):
     on_error = column(object, b"")  # the declared scores, as a row has them
     on_timeout = column(object, b"")
 
-    left = column(np.intp)  # its deck, and its queued and open draws
+    packs = column(object, None)  # the rest of its deck. See `decks`
+    undealt = column(np.intp)  # its rollouts that have had no draw
+    left = column(np.intp)  # those, and its queued and open draws
     busy = column(np.intp)  # its draws that are
     is_over = column(bool)  # the store has been told so
     is_pass_fail = column(bool, True)  # every score so far is 0 or 1
@@ -147,8 +159,10 @@ class WorkerTable(Table):
     burst = column(np.float64)  # the most ends in one recent frame
     target = column(np.intp)  # how many busy draws keep its slots full
 
-    finished = column(np.float64)  # these two fade. See `slow`
+    finished = column(np.float64)  # these three fade. See `slow`
     expected = column(np.float64, 0, len(SHIFTS))
+    excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
+    is_odd = column(bool)
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
     streak = column(np.intp)  # of failures, since its last score
     failed_s = column(np.float32, math.inf)
@@ -166,7 +180,7 @@ class Seats(Arena):
 
 
 class Decks(Arena):
-    """By job: the rollouts that have had no draw, in the order of dealing."""
+    """By job: the next cards of its deck, in the order of dealing."""
 
     card = column(np.uint32)
 

@@ -34,7 +34,8 @@ def review(state: State, now: float) -> None:
     retries.note_success(state, rows[has_outlived], now)
     # One that nothing waits for any more only costs money.
     is_long |= ~(jobs.is_out[job] | workers.is_failing[worker] | (workers.slowness[worker] > 1))
-    draws.phase[rows[is_long]], draws.owed[rows[is_long]] = ENDED, Do.STOP
+    draws.phase[rows[is_long]] = ENDED
+    draws.owe(rows[is_long], Do.STOP)
     rows = rows[~is_long]
 
     is_sound, is_present = are_sound(state), are_present(state)
@@ -58,7 +59,8 @@ def _grant(state: State, job: int, worker: int, now: float) -> None:
     """Of any rollout, since those that are left may be the bad ones."""
     draws, jobs, rows = state.draws, state.jobs, state.draws.add(1)
     rollout = state.random.integers(jobs.size[job])
-    draws.phase[rows], draws.owed[rows], draws.job[rows], draws.at[rows] = TRIAL, Do.GRANT, job, now
+    draws.phase[rows], draws.job[rows], draws.at[rows] = TRIAL, job, now
+    draws.owe(rows, Do.GRANT)
     draws.rollout[rows], draws.draw[rows] = rollout, FIRST_TRIAL + state.random.integers(FIRST_TRIAL // 2)
     draws.group[rows] = jobs.spec[job].group_index()[rollout // jobs.per_shard[job]]
     draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
@@ -84,7 +86,8 @@ def judge(state: State, rows: Array, now: float) -> None:
     workers.trials[quick] = np.maximum(workers.trials[quick], 0) + 1
     slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
     _rest(state, rows[~is_quick], now)
-    draws.phase[rows], draws.owed[rows] = ENDED, Do.FORGET
+    draws.phase[rows] = ENDED
+    draws.owe(rows, Do.FORGET)
     state.drop(rows[draws.seat[rows] == NO_SEAT])
 
 

@@ -1,0 +1,69 @@
+"""The order in which a job's rollouts get their first draws. A deck is shuffled only as it is needed.
+
+Shards come in the seed's order, a *block* at a time, and a block's rollouts in a random order. Jobs often
+share a seed, and workers come in the same order. With no shuffle, each would get the same shards in every
+job, or few shards in one job, and be judged for their difficulty.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from clippool.cell.columns import Array, where
+from clippool.cell.state import State
+from clippool.model.spec import Spec
+from clippool.stopping import order_of
+
+GROUP_SHIFT = 21  # a *card* has a rollout's number in so many bits, and its group above them
+ROLLOUT_BITS = (1 << GROUP_SHIFT) - 1
+BLOCK_SHARDS, MIN_BLOCKS = 32, 4
+PACK_CARDS = 8192  # are shuffled at a time, unless a block has more
+
+
+def begin(state: State, job: int, is_fresh: Array) -> None:
+    """`is_fresh` is by rollout."""
+    jobs, count = state.jobs, np.count_nonzero(is_fresh)
+    jobs.left[job] = jobs.undealt[job] = count
+    jobs.packs[job] = _packs(
+        jobs.spec[job], None if count == len(is_fresh) else np.packbits(is_fresh), state.random
+    )
+
+
+def _packs(spec: Spec, fresh_bits: Array | None, random: np.random.Generator) -> Iterator[Array]:
+    per_shard, shards = spec.planned_rollouts or 1, order_of(spec)
+    firsts = (shards * per_shard | spec.group_index()[shards] << GROUP_SHIFT).astype(np.uint32)
+    if fresh_bits is not None:
+        is_fresh = np.unpackbits(fresh_bits, count=spec.shards * per_shard).reshape(-1, per_shard)
+        firsts = firsts[np.take(is_fresh.any(1), shards)]
+        del is_fresh
+    del shards  # a generator keeps its locals
+    block = min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS)
+    while len(firsts):
+        count = block * max(PACK_CARDS // (block * per_shard), 1)
+        count = count if count + block <= len(firsts) else len(firsts)
+        cards: Array = (firsts[:count, None] + np.arange(per_shard, dtype=np.uint32)).ravel()
+        firsts = firsts[count:]
+        whole = max(count // block - 1, 0) * block * per_shard  # the last block also takes what is left over
+        blocks = cards[:whole].reshape(-1, block * per_shard)
+        random.permuted(blocks, axis=1, out=blocks)
+        random.shuffle(cards[whole:])
+        if fresh_bits is not None:
+            cards = cards[fresh_bits[(cards & ROLLOUT_BITS) >> 3] << (cards & 7) & 0x80 > 0]
+        yield cards
+
+
+def take(state: State, job: Array, rank: Array) -> tuple[Array, Array]:
+    """The rollout and group of each job's card at that rank. A job's ranks count from 0."""
+    decks, jobs = state.decks, state.jobs
+    counts = np.bincount(job, minlength=jobs.capacity)
+    for short in where(counts > decks.size).tolist():
+        cards = decks.card[decks.first[short] :][: decks.size[short]].copy()
+        while len(cards) < counts[short]:
+            cards = np.concatenate([cards, next(jobs.packs[short])])
+        own = decks.reserve(short, len(cards))
+        decks.card[own] = cards
+    cards = decks.card.take(decks.first.take(job) + rank)
+    decks.first += counts
+    decks.size -= counts
+    jobs.undealt -= counts
+    return cards & ROLLOUT_BITS, cards >> GROUP_SHIFT
