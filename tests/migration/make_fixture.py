@@ -1,9 +1,11 @@
-"""Freezes the stored data of the release that runs it: python make_fixture.py FOLDER FIXTURE
+"""Freezes the stored data of the release that runs it:
+
+    python -m tests.migration.make_fixture FOLDER FIXTURE
 
 It packs the ledger's keys and the reducers' files as a kill under load left them, a backup from just before,
 the spool of a killed reporter, and what the cluster had promised. A fixture never changes once it is made.
 That of release 0.4 lacks `lasting_jobs` and the spool. Those before 0.10 lack `single_rollouts`,
-`amended_jobs` and the continuous backup.
+`amended_jobs` and the continuous backup. Those before 0.15 lack the jobs of `drawn_jobs`.
 """
 
 import asyncio
@@ -26,6 +28,7 @@ import clippool
 from clippool.ledger import admin
 from clippool.node.config import BackupSettings
 from clippool.node.local import LocalCluster
+from tests.migration import drawn_jobs
 
 FOREVER_S = 10**7
 PACKED = "ledger.json", "promised.json", "backup.db", "series", "spool", "*.py", "data/*/reducer-*"
@@ -195,7 +198,7 @@ def main(folder, fixture):
         command = [sys.executable, "-P", "-m", "clippool", "cluster", *map(str, arguments)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    cluster = LocalCluster(folder, reducers=2)
+    cluster = LocalCluster(folder, reducers=2, prefix=lambda _: drawn_jobs.stalling_closes(folder))
     (folder / "series").mkdir()
     cluster.config.save(replace(cluster.config.settings, backup=BackupSettings(str(folder / "series"), 0.5)))
     with cluster:
@@ -206,13 +209,20 @@ def main(folder, fixture):
         amended_jobs(client, team)
         lasting_jobs(client)
         jobs_with_a_task(client, cluster)
+        promised["drawn"], worker = drawn_jobs.make(client, cluster)
         operate("backup", folder, folder / "backup.db")
         time.sleep(5)  # for the continuous backup to have all of the above
         for lane in range(4):
             threading.Thread(target=load, args=(cluster, lane), daemon=True).start()
-        time.sleep(2)
+        time.sleep(1)
+        for pid in [pid for name in cluster.names for pid in cluster.pids(name)]:
+            if b"backup.shipper" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, signal.SIGSTOP)  # a stalled close would leave the backup's last round partial
+        promised["drawn"]["half"] = drawn_jobs.half_closed(client, cluster)
         for pid in [pid for name in cluster.names for pid in cluster.reducer_pids(name)]:
             os.kill(pid, signal.SIGSTOP)
+        worker.kill()
+        promised["drawn"]["starts"] = drawn_jobs.starts(folder)
         (folder / "ledger.json").write_text(json.dumps(asyncio.run(ledger_keys(cluster))))
     subprocess.run([sys.executable, "-P", "-c", SPOOLER, folder / "spool"], env=os.environ | cluster.env())
     (folder / "promised.json").write_text(json.dumps(promised))

@@ -28,12 +28,9 @@ def upgrade(verb, cluster):
     return subprocess.run(command, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("is_held", [False, True])
-def test_the_upgrade_rolls_under_load_and_can_be_undone_until_it_ends(tmp_path, is_held):
-    """It ends with the last node, or if it is held, when the operator finishes it."""
-    steps = [("n1", NEXT, "stop"), ("n2", NEXT, "kill"), ("n2", None, "kill"), ("n3", NEXT, "stop")]
-    if is_held:
-        steps[2:] = reversed(steps[2:])
+def test_the_upgrade_rolls_under_load_and_can_be_undone_until_it_is_finished(tmp_path):
+    """It is held. `test_format_rising` shows that any other ends with the last node."""
+    steps = [("n1", NEXT, "stop"), ("n2", NEXT, "kill"), ("n3", NEXT, "stop"), ("n2", None, "kill")]
     steps.append(("n2", NEXT, "stop"))
     with (
         cluster_of(None, tmp_path) as cluster,
@@ -45,7 +42,7 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_it_ends(tmp_path, 
             worker_of(None, cluster, "--task", "staged:run", "--concurrency", 256),
             load_of(None, cluster, LATER_KINDS) as load,
         ):
-            assert not is_held or upgrade("hold", cluster).returncode == 0
+            assert upgrade("hold", cluster).returncode == 0
             for stage, (name, release, end) in enumerate(steps):
                 assert format_of(cluster) == FORMAT
                 if stage == len(steps) - 1:
@@ -55,11 +52,10 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_it_ends(tmp_path, 
                 cluster.wait_healthy()
                 end_stage(cluster, stage)
                 load.advance()
-            if is_held:
-                status = cli("cluster", env=os.environ | cluster.env()).stdout
-                assert status.count(NEXT) == 3 and "upgrade is held" in status
-                assert format_of(cluster) == FORMAT
-                assert [upgrade("finish", cluster).returncode for _ in range(2)] == [0, 0]
+            status = cli("cluster", env=os.environ | cluster.env()).stdout
+            assert status.count(NEXT) == 3 and "upgrade is held" in status
+            assert format_of(cluster) == FORMAT
+            assert [upgrade("finish", cluster).returncode for _ in range(2)] == [0, 0]
             assert format_of(cluster) == FORMAT + 1
             eventually(lambda: not client.cluster().upgrade)
             assert "no upgrade to hold" in upgrade("hold", cluster).stderr
