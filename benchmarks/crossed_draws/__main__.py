@@ -1,7 +1,7 @@
 """python -m benchmarks.crossed_draws SEED SECONDS [FAULT ...]
 
-The faults are the methods of `Faults`, and by default all are drawn. `upgrade` starts on release 0.9.0, and
-rolls the nodes while the other faults go on. It needs root, iproute2 and nftables, and exits 1 on a trouble.
+The faults are the methods of `Faults`, and by default all are drawn.
+It needs root, iproute2 and nftables, and exits 1 on a trouble.
 """
 
 import contextlib
@@ -24,51 +24,40 @@ import clippool
 from benchmarks.crossed_draws import oracle, task
 from clippool.node.local import LocalCluster
 from clippool.simulate.chaos.sandbox import CLIENTS, Sandbox
-from tests.migration.releases import prefix_of, python_of
 
-OLD, NODES = "0.9.0", ["n1", "n2", "n3"]
+NODES = ["n1", "n2", "n3"]
 LIMIT, STALL_S = 7, 150
 CLI = [sys.executable, "-m", "clippool"]
 
 
 class World:
-    def __init__(self, folder, is_old):
+    def __init__(self, folder):
         self.folder, self.sandbox = folder, Sandbox.enter(NODES)
-        self.old_nodes, self.is_new = set(NODES if is_old else ()), not is_old
         self.workers, self.killed_at, self.banned_at, self.numbers = {}, {}, {}, itertools.count()
         hosts = list(self.sandbox.addresses.values())
-        if is_old:
-            make = f"LocalCluster({str(folder / 'cluster')!r}, reducers=1, hosts={hosts})"
-            subprocess.run(python_of(OLD, "-c", f"from clippool.node.local import *; {make}"), check=True)
-        self.cluster = LocalCluster(folder / "cluster", reducers=1, hosts=hosts, prefix=self._prefix)
+        self.cluster = LocalCluster(folder / "cluster", reducers=1, hosts=hosts, prefix=self.sandbox.prefix)
         shutil.copy(task.__file__, folder / "draws.py")
-
-    def _prefix(self, name):
-        return self.sandbox.prefix(name) + (prefix_of(OLD) if name in self.old_nodes else [])
 
     def say(self, *words):
         print(f"{time.monotonic():.2f}", *words, flush=True)
 
     def add_team(self):
-        add = python_of(OLD, "-m", "clippool") if self.old_nodes else CLI
-        add = [*add, "cluster", "token", "add", self.cluster.dir, "red"]
+        add = [*CLI, "cluster", "token", "add", self.cluster.dir, "red"]
         self.team_token = subprocess.check_output(add, text=True).strip()
         time.sleep(3)  # for every node to learn it
 
-    def hire(self, form, kind="new"):
+    def hire(self, form, kind="sound"):
         name = f"{kind}-{form}-{(number := next(self.numbers))}"
         size = ["--concurrency", "6"] if form == "single" else ["--slots", "2"]
-        program = python_of(OLD, "-m", "clippool") if kind == "old" else CLI
         env = os.environ | {"WHO": name, "DRAW_LOG": str(self.folder / "draws.log")}
         if number % 3 == 0:
             env["CLIPPOOL_TOKEN"] = self.team_token
         with (self.folder / f"{name}.log").open("w") as log:
-            command = [*program, "worker", "--task", f"draws:{form}", "--name", name, "--zone", name, *size]
+            command = [*CLI, "worker", "--task", f"draws:{form}", "--name", name, "--zone", name, *size]
             self.workers[name] = psutil.Popen(command, cwd=self.folder, env=env, stderr=log)
 
     def replace(self, name):
-        kind, form, _ = name.split("-")
-        self.hire(form, "old" if kind == "old" else "new")
+        self.hire(name.split("-")[1])
         return self.workers.pop(name)
 
     def kill(self, name, worker):
@@ -140,7 +129,7 @@ class Faults:
         subprocess.run([*CLI, "cluster", "backup", self._cluster.dir, file], check=True)
 
 
-def draw_spec(random, form, is_new):
+def draw_spec(random, form):
     shards = random.choice([4, 10, 20] if form == "single" else [3, 6])
     spec = {
         "task": f"draws:{form}",
@@ -157,10 +146,9 @@ def draw_spec(random, form, is_new):
     else:
         spec["value_range"] = 0, 1
     extras = [{"groups": {"a": range(2), "b": range(2, shards)}}, {"close": "hold"}]
-    if is_new:
-        zero = dict.fromkeys(spec["metrics"], 0) if params["metrics"] else 0
-        extras += [{"limits": ["model"]}, {"max_running": 3}, {"seeded": True}, {"score_on_error": zero}]
-        extras += [{"rollout_timeout_s": 1.4} | random.choice([{}, {"score_on_timeout": zero}])]
+    zero = dict.fromkeys(spec["metrics"], 0) if params["metrics"] else 0
+    extras += [{"limits": ["model"]}, {"max_running": 3}, {"seeded": True}, {"score_on_error": zero}]
+    extras += [{"rollout_timeout_s": 1.4} | random.choice([{}, {"score_on_timeout": zero}])]
     for extra in extras:
         spec |= extra if random.random() < 0.25 else {}
     if spec.get("seeded"):
@@ -221,8 +209,8 @@ def lane(world, name, form, ended):
     random, stories, troubles = Random(name), [], []
     with clippool.Client(token=world.team_token if random.random() < 0.5 else None, timeout=90) as client:
         while not ended.is_set():
-            act = random.choice(["run", "resume", "redo", *["add"] * world.is_new])
-            stories.append(story := oracle.Story(draw_spec(random, form, world.is_new), act, world.is_new))
+            act = random.choice(["run", "resume", "redo", "add"])
+            stories.append(story := oracle.Story(draw_spec(random, form), act))
             try:
                 tell_story(world, client, story, f"{name}-{len(stories)}", random)
             except (clippool.ClippoolError, TimeoutError) as error:
@@ -240,20 +228,9 @@ def strike(world, random, names, seconds):
             getattr(Faults(world), name)(*given)
 
 
-def roll(world, random, names, seconds):
-    for node in random.sample(NODES, len(NODES)):
-        strike(world, random, names, seconds / 5)
-        world.say("upgrade", node)
-        random.choice([world.cluster.stop, world.cluster.kill])(node)
-        world.old_nodes.remove(node)
-        world.cluster.start(node)
-        world.cluster.wait_healthy()
-
-
-def set_limit(world):
+def set_limit():
     with clippool.Client(timeout=90) as client:
         client.set_limit("model", LIMIT)
-    world.is_new = True
 
 
 def run(world, seed, seconds, names):
@@ -261,21 +238,13 @@ def run(world, seed, seconds, names):
     world.add_team()
     for form in ["single"] * 4 + ["generator"] * 3 + ["listed"] * 2:
         world.hire(form)
-    if world.old_nodes:
-        for form in "generator", "listed":
-            world.hire(form, "old")
-    else:
-        set_limit(world)
+    set_limit()
     forms = ["single"] * 3 + ["generator", "generator", "listed"]
     with ThreadPoolExecutor(len(forms)) as pool:
         lanes = [
             pool.submit(lane, world, f"{form}-{seed}-{at}", form, ended) for at, form in enumerate(forms)
         ]
         try:
-            if world.old_nodes:
-                roll(world, random, names, seconds)
-                set_limit(world)
-                seconds *= 2 / 5
             strike(world, random, names, seconds)
         finally:
             ended.set()
@@ -313,11 +282,11 @@ def judge(world, stories, troubles):
 
 def main(seed, seconds, *names):
     names = list(names or (name for name in vars(Faults) if not name.startswith("_")))
-    world = World(Path(tempfile.mkdtemp(prefix=f"draws-{seed}-")), "upgrade" in names)
+    world = World(Path(tempfile.mkdtemp(prefix=f"draws-{seed}-")))
     with world.cluster:
         os.environ |= world.cluster.env()
         try:
-            found = run(world, int(seed), float(seconds), [name for name in names if name != "upgrade"])
+            found = run(world, int(seed), float(seconds), names)
             is_troubled = judge(world, *found)
         finally:
             for name, worker in world.workers.items():

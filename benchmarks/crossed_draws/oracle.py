@@ -28,7 +28,6 @@ class Story:
 
     spec: dict
     act: str
-    is_new: bool  # it began once no node ran 0.9
     ids: list = field(default_factory=list)
     seen: dict = field(default_factory=dict)  # (shard, index, score, worker) -> when it was first seen saved
     redone: set = field(default_factory=set)
@@ -112,11 +111,7 @@ def troubles_of(story, log, banned_at, tally: Counter):
             if index and not report.scores:  # the shard is one draw, which started with its first rollout
                 continue
             first = hidden[0]
-            if not story.is_new and result.estimator_version == 8:
-                tally["unlisted in a result that 0.9 made"] += 1
-            elif not story.is_new and result.untracked_draws:
-                tally["unlisted in a result that has untracked_draws"] += 1
-            elif any(
+            if any(
                 (each.job, each.attempt, each.worker) == (first.job, first.attempt, first.worker)
                 and each.index < index
                 and each.index in lost

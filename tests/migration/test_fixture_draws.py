@@ -75,7 +75,12 @@ def finish_tasks(cluster, client, promised, suffix=""):
             assert now["lost"][place][: len(draws)] == draws
         runs = Counter(number for job, number, _ in promised["starts"] if job == name and number not in saved)
         assert runs[7] >= 2 and all(rows[number]["redrawn"] for number in runs)
-        assert [len(now["lost"][place]) for place in ("1/3", "4/2")] == [2, 2]
+        for place in "1/3", "4/2":  # the first worker lost these, and the second still ran them
+            if suffix:  # a backup cannot know what ran after it
+                assert [draw["cause"] for draw in now["lost"][place]] == ["unaccounted"]
+            else:
+                first, _ = now["lost"][place]
+                assert first["lost_by"][0].startswith("first") and first["age_s"] > 0
         assert sum(result.redrawn.values()) == sum(row["redrawn"] for row in rows.values())
         cli("verify", name + suffix, env=env)
 
