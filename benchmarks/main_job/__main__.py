@@ -3,7 +3,8 @@
 python -m benchmarks.main_job local OUT --cluster-cpus 0-11 --load-cpus 12-31
 
 That starts a cluster, a fleet and a team on this machine. `--kill-at-s` also kills the node that leads the
-task, and times the takeover. On a cluster of your own, give each of these parts the same options:
+task, and times the takeover. `--light 2` runs stand-ins for the workers, in two processes.
+On a cluster of your own, give each of these parts the same options:
 
   workers OUT --part 0/6   on each of the fleet's machines, until SIGTERM
   meter OUT                on each machine, until SIGTERM
@@ -51,8 +52,17 @@ def local(options):
         os.environ.update(cluster.env(), **{meter.PARENT: str(os.getpid())})
         if options.load_cpus:
             os.sched_setaffinity(0, cpus_in(options.load_cpus))
-        for verb in "workers", "meter":
-            command = [sys.executable, "-m", __package__, verb, str(options.out), *options.as_arguments()]
+        parts = options.light or 1
+        for verb, *more in [["meter"], *(["workers", f"--part={n}/{parts}"] for n in range(parts))]:
+            command = [
+                sys.executable,
+                "-m",
+                __package__,
+                verb,
+                str(options.out),
+                *options.as_arguments(),
+                *more,
+            ]
             part = fleet.spawn(command, options.out / "parts.log")
             stack.callback(part.wait)
             stack.callback(part.terminate)

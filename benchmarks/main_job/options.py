@@ -20,6 +20,7 @@ class Options:
     workers: int = 600
     slots: int = 256
     slow_share: float = 0.01
+    light: int = 0  # above 0, the workers are stand-ins, and a local run has so many processes of them
     part: str = "0/1"  # of the workers, for this machine
     limit_s: float = 3000
     reducers: int = 4  # of each node

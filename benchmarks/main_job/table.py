@@ -118,9 +118,10 @@ def run(options):
         f"{min(job['share'] for job in jobs):.4f}; bias toward slow outcomes {z.mean():+.2f} SE, "
         f"RMS error {np.sqrt((z**2).mean()):.2f} SE; extra rollouts {started / rollouts - 1:.1%}"
     )
+    workers = "not measured" if options.light else f"{workers_s / rollouts * 1e6:.0f} us"
     print(
         f"{max(held):.0f} s for an ideal {max(ideal):.0f}: stretch {max(held) / max(ideal):.2f}, and "
         f"{np.mean(held) / np.mean(ideal):.2f} for the mean job; CPU for a rollout: workers "
-        f"{workers_s / rollouts * 1e6:.0f} us, nodes {nodes_s / rollouts * 1e6:.0f} us"
+        f"{workers}, nodes {nodes_s / rollouts * 1e6:.0f} us"
     )
     return True

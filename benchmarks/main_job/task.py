@@ -40,25 +40,26 @@ def _counts():
         return memoryview(mmap.mmap(file.fileno(), 0)).cast("i")
 
 
-def _count(column, params):
-    counts, at_s = _counts(), time.time() - params["t0"]
+def count(counts, column, params, at):
+    at_s = at - params["t0"]
     counts[2 * int(at_s) + column] += 1
     if 0 <= (step := (at_s - params["kill_at_s"]) / STEP_S + STEPS_BEFORE) < STEPS:
         counts[2 * (SECONDS + int(step)) + column] += 1
-    return at_s
+
+
+def uri_of(job, shard, index, passed, ended_s):
+    """The audit reads the score and the end back from it."""
+    return f"s3://transcripts/{job}/{shard}/{index}/{passed:d}/{ended_s:.4f}"
 
 
 @clippool.rollout
 async def run(rollout):
     params = rollout.params
     passed, seconds = draw(params["job"], rollout.shard, params["mean_s"])
-    _count(STARTS, params)
+    count(_counts(), STARTS, params, time.time())
     try:
         await asyncio.sleep(seconds * SLOWDOWN)
     finally:
-        ended_s = _count(ENDS, params)
-    # The audit reads the score and the end back from the uri.
-    rollout.set_uri(
-        f"s3://transcripts/{rollout.job}/{rollout.shard}/{rollout.index}/{passed:d}/{ended_s:.4f}"
-    )
+        count(_counts(), ENDS, params, ended_at := time.time())
+    rollout.set_uri(uri_of(rollout.job, rollout.shard, rollout.index, passed, ended_at - params["t0"]))
     return passed

@@ -13,10 +13,11 @@ from tests.worker.crew import REPOSITORY
 
 
 @pytest.mark.integration
-def test_every_answer_is_right_though_the_leaders_node_is_killed(tmp_path):
+@pytest.mark.parametrize("light", ["--light=0", "--light=1"])
+def test_every_answer_is_right_though_the_leaders_node_is_killed(tmp_path, light):
     size = "--jobs 4 --shards 50 --workers 3 --slots 64 --mean-s 0.2 --reducers 1 --kill-at-s 1 --limit-s 120"
     ran = subprocess.run(
-        [sys.executable, "-m", "benchmarks.main_job", "local", str(tmp_path), *size.split()],
+        [sys.executable, "-m", "benchmarks.main_job", "local", str(tmp_path), *size.split(), light],
         cwd=REPOSITORY,
         env=os.environ | {"CLIPPOOL_CELLS": "1"},
         capture_output=True,
