@@ -74,8 +74,8 @@ def _machine_line(rows, busy):
 
 
 def _print_machines(out, t0, queued_s, total_s):
-    """Returns the processor time of all nodes, and of all workers."""
-    nodes_s = workers_s = 0
+    """Returns all nodes' and all workers' processor time, and the nodes' cores while work was queued."""
+    nodes_s = workers_s = cores = 0
     for path in sorted(out.rglob("meter-*.jsonl")):
         rows = [json.loads(line) for line in path.read_text().splitlines()]
         rows = [row for row in rows if -WORKERS_EVERY_S <= row["t"] - t0 <= total_s + WORKERS_EVERY_S]
@@ -83,7 +83,8 @@ def _print_machines(out, t0, queued_s, total_s):
         workers_s += _used(rows, "workers")[:, [USER, KERNEL]].sum()
         if len(busy := [row for row in rows if 0 <= row["t"] - t0 <= queued_s + 1]) > 1:
             print(f"{path.stem.removeprefix('meter-')}: {_machine_line(rows, busy)}")
-    return nodes_s, workers_s
+            cores += _used(busy, "nodes")[:, [USER, KERNEL]].sum() / (busy[-1]["t"] - busy[0]["t"])
+    return nodes_s, workers_s, cores
 
 
 def run(options):
@@ -105,7 +106,7 @@ def run(options):
         f"Until {queued_s} s, when the queue ran out: {ends[:queued_s].mean():,.0f} scores a second; "
         f"sound slots ran {running:.0%} of the time, and waited for the cluster {1 - running:.0%}"
     )
-    nodes_s, workers_s = _print_machines(options.out, record["t0"], queued_s, max(held))
+    nodes_s, workers_s, cores = _print_machines(options.out, record["t0"], queued_s, max(held))
     if options.kill_at_s:
         print(takeover.describe(steps, slots, queued_s - 1 - options.kill_at_s))
 
@@ -122,6 +123,7 @@ def run(options):
     print(
         f"{max(held):.0f} s for an ideal {max(ideal):.0f}: stretch {max(held) / max(ideal):.2f}, and "
         f"{np.mean(held) / np.mean(ideal):.2f} for the mean job; CPU for a rollout: workers "
-        f"{workers}, nodes {nodes_s / rollouts * 1e6:.0f} us"
+        f"{workers}, nodes {nodes_s / rollouts * 1e6:.0f} us, "
+        f"or {cores / max(ends[:queued_s].mean(), 1) * 1e6:.0f} us while work was queued"
     )
     return True

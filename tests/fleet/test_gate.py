@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import socket
+import time
 from unittest.mock import Mock
 
 import msgspec
@@ -65,7 +66,7 @@ class Node:
             None,
             self.fleet if upgrades else None,
         )
-        self.spawn = asyncio.ensure_future
+        self.spawn, self.wall_s = asyncio.ensure_future, time.time
 
     async def start(self):
         self.server = await asyncio.get_running_loop().create_server(self.port, "127.0.0.1", 0)

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.cell.interface import TURN_S
-from clippool.dispatch import relayed
+from clippool.dispatch import relayed, turns
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.relayed import GATE_SHIFT, Answers, Frames
@@ -68,6 +68,7 @@ class Gate:
         self._links: dict[int, Link] = {}
         self._gathered: dict[str, Frames] = {}  # by task
         self._gathered_bytes = 0
+        self._gaps_s: dict[str, float] = {}  # between the turns of each task's leader
         self._is_turning = False
 
     @property
@@ -81,6 +82,7 @@ class Gate:
 
     def close(self, link: Link) -> None:
         self._links.pop(link.number, None)
+        self._gaps_s.pop(link.task, None)
 
     def take(self, link: Link, frame: bytes) -> None:
         """Raises `Malformed`."""
@@ -133,7 +135,8 @@ class Gate:
 
     def _end_turn(self) -> None:
         self.sockets.pause()
-        self._loop.call_later(TURN_S, self._turn)
+        gap_s = min((self._gaps_s.get(task, TURN_S) for task in self._gathered), default=TURN_S)
+        self._loop.call_later(turns.wait_s(self._port.wall_s(), 0, gap_s), self._turn)
         self._send()
 
     def _send(self) -> None:
@@ -146,6 +149,7 @@ class Gate:
         for number, answer in answers.answers:
             if link := self._links.get(number):
                 link.worker.answer(answer)
+                self._gaps_s[link.task] = answers.gap_s
 
     def on_moved(self) -> None:
         before, self._places = self._places, self._port.places

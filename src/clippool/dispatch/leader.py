@@ -1,6 +1,6 @@
 """Drives one task's cell: it gives it frames and turns, saves its changes, and sends its answers.
 
-A turn follows any news at once, unless the last began less than `TURN_S` ago. With no news, turns are rare,
+A turn follows any news at once, unless the last was too recent (see `turns`). With no news, turns are rare,
 and only let the cell see time pass.
 """
 
@@ -14,7 +14,7 @@ import numpy as np
 
 from clippool.cell.cell import Cell
 from clippool.cell.interface import TURN_S, Messages
-from clippool.dispatch import relayed
+from clippool.dispatch import relayed, turns
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.led_jobs import LedJobs
 from clippool.dispatch.port import SchedulingPort
@@ -26,6 +26,7 @@ from clippool.reducer.process import Reducer
 from clippool.wire.fleet import Hello
 
 QUIET_TURN_S, IDLE_TURN_S = 0.1, 1.0  # with no news: while it has jobs, and while it has none
+GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
 MAX_INBOX_BYTES = 256 * 2**20  # of one turn. Further frames are dropped
 
 
@@ -43,7 +44,8 @@ class Leader:
         self._inbox, self._inbox_bytes = Frames(task, [], [], {}), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
-        self._turned_at, self._due_at = -math.inf, math.inf
+        self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
+        self._has_news = False  # so its next turn is due already
         self._is_answering = self._is_closed = False
         self.set_verdicts(port.verdicts.all)
 
@@ -64,7 +66,7 @@ class Leader:
         inbox.links += frames.links
         inbox.frames += frames.frames
         self._inbox_bytes += sum(map(len, frames.frames))
-        self._turn_within(TURN_S)
+        self._turn_soon()
 
     def set_verdicts(self, verdicts: Sequence[Verdict]) -> None:
         self._change(partial(self.cell.set_verdicts, verdicts))
@@ -79,29 +81,34 @@ class Leader:
 
     def _change(self, work: Callable[[float], None]) -> None:
         self._contain(work)
-        self._turn_within(TURN_S)
+        self._turn_soon()
 
-    def _turn_within(self, gap_s: float) -> None:
-        """Of the last turn's start."""
-        if (due_at := self._turned_at + gap_s) < self._due_at and not self._is_closed:
-            if self._timer:
-                self._timer.cancel()
-            self._due_at, wait_s = due_at, max(due_at - self._port.now(), 0)
+    def _turn_soon(self) -> None:
+        if not self._has_news:
+            since_s = self._port.now() - self._turned_at
+            self._turn_in(turns.wait_s(self._port.wall_s(), since_s, self._pace.gap_s, turns.LEADER_AFTER))
+            self._has_news = True
+
+    def _turn_in(self, wait_s: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if not self._is_closed:
             self._timer = self._loop.call_later(wait_s, self._queue_turn)
 
     def _queue_turn(self) -> None:
-        self._due_at = -math.inf
+        self._has_news = True
         self._port.soon(partial(self._contain, self._turn))
 
     def _turn(self, now: float) -> None:
-        self._turned_at, self._due_at = now, math.inf
+        self._turned_at, self._has_news, busy_s = now, False, self._busy_s()
+        self._turn_in(QUIET_TURN_S if self.jobs else IDLE_TURN_S)
         if self._inbox.links:
             self.cell.hear(*self._take_inbox(), now)
         if changes := self.cell.turn(now):
             self._store.write(changes)
         self._answer(now)
         self.jobs.look_up_unknown()
-        self._turn_within(QUIET_TURN_S if self.jobs else IDLE_TURN_S)
+        self._pace.note(self._busy_s() - busy_s)
 
     def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:
         inbox, self._inbox, self._inbox_bytes = self._inbox, Frames(self._task, [], [], {}), 0
@@ -112,7 +119,8 @@ class Leader:
         self._contain(partial(self.cell.on_saved, jobs, number))
         if not self._is_answering:
             self._is_answering = True
-            self._loop.call_soon(self._contain, self._answer)
+            wait_s = GATHER_SHARE * (self._pace.gap_s - TURN_S)
+            self._loop.call_later(wait_s, self._contain, self._answer)
 
     def _answer(self, now: float) -> None:
         self._is_answering = False
@@ -122,4 +130,4 @@ class Leader:
             by_gate[link >> GATE_SHIFT].append((link, data[start : start + size]))
             start += size
         for gate, answers in by_gate.items():
-            self._port.send(self._gates[gate], relayed.encode(Answers(answers)))
+            self._port.send(self._gates[gate], relayed.encode(Answers(answers, self._pace.gap_s)))

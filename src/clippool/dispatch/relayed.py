@@ -2,6 +2,7 @@
 
 import msgspec
 
+from clippool.cell.interface import TURN_S
 from clippool.wire.fleet import Hello
 
 GATE_SHIFT = 32  # a link's number has its gate's above these bits
@@ -18,6 +19,7 @@ class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
 
 class Answers(msgspec.Struct, array_like=True, tag=2, gc=False):
     answers: list[tuple[int, bytes]]  # each with its link
+    gap_s: float = TURN_S  # between the leader's turns
 
 
 encode = msgspec.msgpack.Encoder().encode
