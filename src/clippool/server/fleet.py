@@ -13,7 +13,7 @@ from clippool.server.auth import token_id
 from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.routing import Router, problem
 from clippool.wire.frames import LENGTH, Framed
-from clippool.wire.gate import HEAD, MAX_PACKET_BYTES, Kind, packet
+from clippool.wire.gate import HEAD, MAX_CHANNELS, MAX_PACKET_BYTES, Kind, packet
 from clippool.wire.sockets import address_of
 from clippool.wire.work import TaskName
 
@@ -154,7 +154,7 @@ class FleetConnection(Framed):
             return
         if kind == Kind.FRAME and channel < len(self._links):
             self._port.gate.take(self._links[channel], bytes(frame[HEAD.size :]))
-        elif kind == Kind.OPEN and channel == len(self._links):
+        elif kind == Kind.OPEN and channel == len(self._links) < MAX_CHANNELS:
             task = _task_in(bytes(frame[HEAD.size :]))
             self._links.append(self._port.gate.open(task, self._stamp, _Channel(self, channel)))
         elif kind == Kind.PING:

@@ -20,14 +20,14 @@ PROTOCOL = "clippool.fleet.1"
 UPGRADE = [("Connection", "Upgrade"), ("Upgrade", PROTOCOL)]
 SWITCHED = f"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n".encode()
 
-HEAD = struct.Struct("<BB")  # its `Kind` and its channel
-MAX_CHANNELS = 256
+HEAD = struct.Struct("<BH")  # its `Kind` and its channel
+MAX_CHANNELS = 4096
 MAX_PACKET_BYTES = HEAD.size + MAX_FRAME_BYTES
 
 MAX_PIECE_BYTES = 2**19  # nginx takes bodies of 1 MiB by default
 READ_WAIT_S = 2.0
 
-_LENGTH_AND_HEAD = struct.Struct("<IBB")
+_LENGTH_AND_HEAD = struct.Struct("<IBH")
 
 
 class Kind(IntEnum):

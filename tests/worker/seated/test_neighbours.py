@@ -92,7 +92,10 @@ async def test_a_plain_rollout_that_exits_fails_and_its_process_goes_on(concurre
             "kept.append(asyncio.create_task(until('never'))); await kept[0]",
             "with contextlib.suppress(TimeoutError): await asyncio.wait_for(kept[0], 0.01)",
         ),
-        ("await until('go'); print(1)", "sys.stdout = io.StringIO(); sys.stdout.close(); open('go', 'w')"),
+        (
+            "await until('go'); open('went', 'w'); print(1)",
+            "sys.stdout = io.StringIO(); sys.stdout.close(); open('go', 'w'); await until('went')",
+        ),
         (
             "await until('go'); open('go')",
             "resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)); open('go', 'w')\n"
@@ -207,13 +210,18 @@ async def test_a_spoilt_process_is_replaced_and_only_the_rollout_that_spoilt_it_
         assert first == "FAILED ERROR" and set(others) == {"LOST ERROR", "SCORED"}
 
 
-@pytest.mark.parametrize("fails", ["rollout.shard % 3", "True"])
-async def test_rollouts_that_often_fail_by_themselves_all_get_the_declared_score(fails):
+async def test_an_error_that_a_new_process_meets_again_is_the_rollouts_own():
     async with rig_of(ANY, 1) as rig:
-        outcomes = await rig.ended(rig.add(30, f"if {fails}: raise ValueError", **DECLARED))
-        assert (
-            outcomes.count("FAILED ERROR") == (30 if fails == "True" else 20) and "LOST ERROR" not in outcomes
-        )
+        rows = rig.add(12, "await asyncio.sleep(0.1); raise ValueError('no credit')", **DECLARED)
+        await rig.ended(rows)
+        assert {row.outcome for row in rows if row.uri != rows[0].uri} == {"FAILED ERROR"}
+
+
+@pytest.mark.parametrize("concurrency, fails", [(1, "rollout.shard % 3"), (32, "rollout.shard < 40")])
+async def test_rollouts_that_often_fail_by_themselves_all_get_the_declared_score(concurrency, fails):
+    async with rig_of(ANY, concurrency) as rig:
+        outcomes = await rig.ended(rig.add(60, f"if {fails}: raise ValueError", **DECLARED))
+        assert (outcomes.count("FAILED ERROR"), outcomes.count("SCORED")) == (40, 20)
 
 
 @pytest.mark.parametrize("is_checked", [True, False])

@@ -46,7 +46,7 @@ class Worker:
         self._ended: asyncio.Future[None] = self._loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at, self._is_woken = math.inf, False
-        self._unsignalled_at = time.monotonic()  # no signal had come to every process by then
+        self._unsignalled_at = -math.inf  # no signal had come to every process by then
         self._told_at = -math.inf  # when the worker itself last got one
 
     async def run(self) -> None:
@@ -117,7 +117,7 @@ class Worker:
 
     def _act(self, now: float) -> None:
         self._hear(now)
-        if self._machine.frames_at <= now:
+        if self._machine.frames_at <= now and self._told_at > -math.inf:  # a signal to all comes here too
             if self._witness.take():
                 self._machine.signalled(max(self._unsignalled_at, self._told_at), now)
             self._unsignalled_at = now

@@ -30,7 +30,6 @@ from clippool.worker.seated.messages import (
     Stalled,
     Started,
 )
-from clippool.worker.seated.streaks import Kinds
 from clippool.worker.seated.traces import output_of, overran, trace_of
 
 SIGNAL_S = 0.5  # by which a signal to every process may reach a rollout's subprocess before the worker
@@ -50,8 +49,8 @@ class Crew:
     def __init__(
         self, processes: int, concurrency: int, on_change: Callable[[Draw], None], random: Random
     ) -> None:
-        self._on_change, self._kinds, ids = on_change, Kinds(), itertools.count(1)
-        self._lanes = [Lane(concurrency, ids, self._kinds) for _ in range(processes)]
+        self._on_change, harmless, ids = on_change, set[str](), itertools.count(1)
+        self._lanes = [Lane(concurrency, ids, harmless) for _ in range(processes)]
         self.processes: dict[int, Process] = {}
         self.unplaced: dict[int, Draw] = {}
         self.first_load: Loaded | None = None
@@ -210,17 +209,16 @@ class Crew:
                 self._crashes.note_score(draw.brief.id)
         elif not end.signature:
             streak.note_other_end(draw)
-        else:
-            if streak.note_failure(draw, end.signature):
-                process.spoilt = process.spoilt or f"one rollout after another fails with {end.signature}"
-                is_to_blame = self._kinds.is_new(end.signature)
-                for one in streak.failed[streak.blamed :] if is_to_blame else ():
-                    if one.end and one.end.signature == end.signature and one.seconds is None:
-                        one.end, one.tell_at = replace(one.end, kind=_LOST), now
-                        self._on_change(one)
-                streak.blamed = len(streak.failed)
-            elif draw.brief.on_error and len(streak.failed) > 1 and self._kinds.is_new(end.signature):
-                draw.tell_at = end.at + PROBE_S
+        elif streak.note_failure(draw, end.signature, end.at):
+            process.spoilt = process.spoilt or f"one rollout after another fails with {end.signature}"
+            process.lane.spoilt_by = end.signature
+            while streak.suspects and streak.may_blame(end.signature):
+                one = streak.suspects.pop()
+                if one.end and one.end.signature == end.signature and one.seconds is None:
+                    one.end, one.tell_at = replace(one.end, kind=_LOST), now
+                    self._on_change(one)
+        elif draw.brief.on_error and streak.suspects and streak.may_blame(end.signature):
+            draw.tell_at = end.at + PROBE_S
 
     def _give_up(self, draw: Draw, now: float) -> None:
         """One that has not been heard to start is in a process that hears no orders, and may start yet."""

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from clippool.wire.fleet import Brief
 from clippool.worker.seated.draw import Draw
 from clippool.worker.seated.messages import Orders
-from clippool.worker.seated.streaks import Kinds, Streak
+from clippool.worker.seated.streaks import Streak
 
 FIRST_WAIT_S, MAX_RELOAD_S, MAX_REPLACE_S = 1.0, 30.0, 600.0
 MAX_RETIRED = 2  # of a lane at once, since each may hold much memory
@@ -41,8 +41,8 @@ class Kill(NamedTuple):
 
 
 class Process:
-    def __init__(self, id: int, lane: "Lane", kinds: Kinds) -> None:
-        self.id, self.lane, self.streak = id, lane, Streak(kinds)
+    def __init__(self, id: int, lane: "Lane", streak: Streak) -> None:
+        self.id, self.lane, self.streak = id, lane, streak
         self.waiting: dict[int, Draw] = {}
         self.running: dict[int, Draw] = {}
         self.recalled: set[int] = set()  # those of `waiting` that it has been asked to give back
@@ -95,8 +95,9 @@ class Process:
 
 
 class Lane:
-    def __init__(self, concurrency: int, ids: Iterator[int], kinds: Kinds) -> None:
-        self._concurrency, self._ids, self._kinds = concurrency, ids, kinds
+    def __init__(self, concurrency: int, ids: Iterator[int], harmless: set[str]) -> None:
+        self._concurrency, self._ids, self._harmless = concurrency, ids, harmless
+        self.spoilt_by = ""  # the signature of the error for which its process is replaced
         self.processes: list[Process] = []  # only the last may be open
         self.wake_at = -math.inf
         self._spawn_at = self._retire_at = -math.inf
@@ -119,7 +120,8 @@ class Lane:
             else:
                 self.wake_at = self._retire_at
         for process in self.processes:
-            if process.is_retired and not (process.running or process.waiting or process.is_killed):
+            may_start = process.waiting and not process.stuck  # a stuck one may never give them back
+            if process.is_retired and not (process.running or may_start or process.is_killed):
                 process.is_killed = True
                 yield process
         if newest and newest.is_open:
@@ -129,7 +131,8 @@ class Lane:
             if now < self._spawn_at:
                 self.wake_at = self._spawn_at
             else:
-                self.processes.append(Process(next(self._ids), self, self._kinds))
+                streak = Streak(self._concurrency, self._harmless, self.spoilt_by)
+                self.processes.append(Process(next(self._ids), self, streak))
                 yield self.processes[-1]
 
     def _retire(self, process: Process, now: float) -> None:

@@ -16,19 +16,21 @@ from clippool.worker.seated.board import HELD_SINCE, HOLDER
 from clippool.worker.seated.child.run import CURRENT, Run
 
 TURNS_TO_WAKE = 8  # of the loop, from an event to the code that waits for it, as through a client's tasks
+POLL_S = 0.0005  # a loop that has callbacks ready asks the system for events at most this often
 IDLE_S = 0.002  # a wait this long shows that nothing was ready
 
 
 class _Selector(selectors.DefaultSelector):
     on_turn: Callable[[bool], None]
+    _polled_at = 0.0
 
     def select(self, timeout: float | None = None) -> Any:
-        if timeout == 0:
-            self.on_turn(False)
-            return super().select(0)
         began = monotonic()
+        if timeout == 0 and began < self._polled_at + POLL_S:
+            return ()
         events = super().select(timeout)
-        self.on_turn(monotonic() - began > IDLE_S)
+        self._polled_at = monotonic()
+        self.on_turn(timeout != 0 and self._polled_at - began > IDLE_S)
         return events
 
 

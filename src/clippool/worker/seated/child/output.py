@@ -80,7 +80,8 @@ def print_for(run: Run, text: str) -> None:
 
 def mend_output() -> bool:
     """Whether a rollout had left a closed file in place of an output, as overlapping redirections do."""
-    closed = [name for name in _streams if getattr(getattr(sys, name), "closed", False)]
+    others = {name: getattr(sys, name) for name in _streams if getattr(sys, name) is not _streams[name]}
+    closed = [name for name, stream in others.items() if getattr(stream, "closed", False)]
     for name in closed:
         setattr(sys, name, _streams[name])
     return bool(closed)

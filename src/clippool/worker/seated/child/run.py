@@ -1,12 +1,12 @@
-"""One running draw, and the job that it belongs to."""
+"""One draw in its process, and the job that it belongs to."""
 
 import asyncio
 import inspect
 import json
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextvars import ContextVar
-from functools import cached_property
+from contextvars import Context, ContextVar
+from functools import cached_property, partial
 from time import monotonic
 from typing import Any
 
@@ -58,14 +58,14 @@ def _blank_rollout() -> Rollout:
 class _Rollout(Rollout):
     """Tells of its `uri` at once, so that a draw keeps it through a crash. A copy is a plain `Rollout`."""
 
-    __slots__ = ("_run",)
-    _run: "Run"
+    __slots__ = ("_link",)
 
     def set_uri(self, uri: Any) -> None:
         Rollout.set_uri(self, uri)
-        if run := getattr(self, "_run", None):
-            with run.journal.lock:
-                run.journal.write(Linked(run.id, self.uri))
+        if link := getattr(self, "_link", None):
+            journal, id = link
+            with journal.lock:
+                journal.write(Linked(id, self.uri))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _blank_rollout, (), self.__getstate__()
@@ -78,7 +78,7 @@ class Run(Stages):
     is_alone = True  # no other rollout has run beside it
     verdict: Ended | None = None  # its end, whatever follows
     interrupt: "Callable[[Run], object] | None" = None  # stops the team's code
-    stopped_at = 0.0
+    started_at = stopped_at = 0.0
 
     task: "asyncio.Task[None] | None" = None
     has_begun = has_cancelled = is_cancelled_by_other = False
@@ -98,29 +98,36 @@ class Run(Stages):
     line: dict[int, bytes] | None = None  # by file: what it has printed since its last newline
     output = b""  # the end of what it has printed
 
-    def __init__(self, grant: Grant, job: Job, journal: Journal, now: float) -> None:
-        self.id, self.grant, self.job, self.journal, self.started_at = grant.id, grant, job, journal, now
+    def __init__(self, grant: Grant, job: Job, journal: Journal, context: Context) -> None:
+        """A batch of grants is prepared together, while this code is in the processor's cache."""
+        self.id, self.grant, self.job, self.journal = grant.id, grant, job, journal
+        self.context = context.copy()
+        if not job.is_harness:
+            self.context.run(CURRENT.set, self)
+        try:
+            self.call: Callable[[], Any] = self._prepared()
+        except Exception as error:
+            self.call = partial(_raise_in_set_up, error)
+
+    def _prepared(self) -> Callable[[], Any]:
+        grant, job, brief = self.grant, self.job, self.job.brief
+        shard, index = divmod(grant.rollout, brief.per_shard)
+        [seed] = rollout_seeds(brief.seed, shard, brief.per_shard, (index,))
+        rollout = _Rollout(brief.id, shard, index, grant.name, seed, job.params, grant.draw, brief.from_job)
+        object.__setattr__(rollout, "_link", (self.journal, self.id))
+        if not job.is_harness:
+            return partial(job.function, rollout)
+        self.on_error = brief.on_error
+        return partial(job.function, rollout, self)
+
+    def release(self) -> None:
+        """It has ended, or was given back. Cycles would keep it until the next collection of garbage."""
+        self.has_ended, self.task, self.interrupt = True, None, None
+        del self.context, self.call
 
     @property
     def label(self) -> str:
         return label_of(self.job.brief, self.grant.rollout)
-
-    def call(self) -> Any:
-        grant, job, brief = self.grant, self.job, self.job.brief
-        shard, index = divmod(grant.rollout, brief.per_shard)
-        try:
-            [seed] = rollout_seeds(brief.seed, shard, brief.per_shard, (index,))
-            rollout = _Rollout(
-                brief.id, shard, index, grant.name, seed, job.params, grant.draw, brief.from_job
-            )
-        except Exception:
-            with setting_up():
-                raise
-        object.__setattr__(rollout, "_run", self)
-        if not job.is_harness:
-            return job.function(rollout)
-        self.on_error = brief.on_error
-        return job.function(rollout, self)
 
     def fair_s(self, now: float) -> float:
         """How long it has run, less the time that others cost it."""
@@ -144,3 +151,8 @@ class Run(Stages):
             if not (self.verdict or self.has_ended):
                 self.verdict = end
                 self.journal.write(Decided(end, False))
+
+
+def _raise_in_set_up(error: Exception) -> None:
+    with setting_up():
+        raise error

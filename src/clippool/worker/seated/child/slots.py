@@ -1,9 +1,13 @@
 """Takes each of a process's draws from its grant to its end, and starts the next as a slot comes free."""
 
+import contextlib
+import contextvars
 import heapq
 import inspect
 import math
 import os
+import signal
+import sys
 import traceback
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -19,10 +23,10 @@ from clippool.worker.seated.child.journal import Journal
 from clippool.worker.seated.child.limits import TICK_S, Limits
 from clippool.worker.seated.child.loop import SharedLoop
 from clippool.worker.seated.child.offspring import end_commands, is_doubtful
-from clippool.worker.seated.child.output import flush_lines
+from clippool.worker.seated.child.output import flush_lines, mend_output
 from clippool.worker.seated.child.run import Job, Run
 from clippool.worker.seated.child.ways import Ways
-from clippool.worker.seated.messages import Decided, Ended, Grant, Orders, Signalled, Spoilt, Started
+from clippool.worker.seated.messages import Decided, Ended, Orders, Signalled, Spoilt, Started
 from clippool.worker.seated.traces import trace_of
 
 _SCORED = Happened.SCORED
@@ -44,13 +48,14 @@ class Slots:
         is_inline = concurrency == 1 and not all(map(inspect.iscoroutinefunction, functions.values()))
         self.ways = Ways(self._shared, self._calls, self._finish, is_inline)
         self._jobs: dict[int, Job] = {}
-        self._waiting: dict[int, tuple[Grant, Job]] = {}
+        self._waiting: dict[int, Run] = {}
         self._order: list[tuple[int, int]] = []  # a heap of the waiting grants, with stale entries
-        self._hurried: set[int] = set()  # of those
+        self._context = contextvars.copy_context()  # with what the team's modules have set
         self.runs: dict[int, Run] = {}
         self._ended: deque[Run] = deque()  # whose subprocesses have yet to be ended
         self._leaky: list[Run] = []  # that were stopped, and whose calls run on
         self._slots = self._ends = 0
+        self._outputs = sys.stdout, sys.stderr
         self._rings_when_idle = self._is_ticking = False
 
     def obey(self, orders: Orders) -> None:
@@ -64,18 +69,16 @@ class Slots:
             for token, (task, brief) in orders.jobs.items():
                 self._jobs[token] = Job(brief, self._functions[task])
             for grant in orders.grants:
-                self._waiting[grant.id] = grant, self._jobs[grant.job]
+                self._waiting[grant.id] = Run(grant, self._jobs[grant.job], self._journal, self._context)
                 heapq.heappush(self._order, (-grant.urgency, grant.id))
             for id in orders.hurries:
-                if id in self._waiting:
-                    self._hurried.add(id)
-                elif run := self.runs.get(id):
+                if run := self._waiting.get(id) or self.runs.get(id):
                     run.is_hurried = True
                 else:
                     self._journal.ring()  # it has just ended
             for id in orders.recalls:
-                self._hurried.discard(id)
-                if self._waiting.pop(id, None):
+                if run := self._waiting.pop(id, None):
+                    run.release()
                     self._journal.write(Ended(id, monotonic(), Happened.DENIED))
             for id in orders.stops:
                 if run := self.runs.get(id):
@@ -90,18 +93,15 @@ class Slots:
         runs = self.runs
         with self._lock:
             while self._order and len(runs) < self._slots:
-                if not (waiting := self._waiting.pop(id := heapq.heappop(self._order)[1], None)):
+                if not (run := self._waiting.pop(id := heapq.heappop(self._order)[1], None)):
                     continue
-                run = Run(*waiting, self._journal, monotonic())
+                run.started_at = monotonic()
                 self._journal.write(Started(id, run.started_at))
                 if runs:
                     run.is_alone = False
                     if len(runs) == 1:
                         next(iter(runs.values())).is_alone = False
                 runs[id] = run
-                if id in self._hurried:
-                    self._hurried.remove(id)
-                    run.is_hurried = True
                 if run.grant.timeout_s and not self._is_ticking:
                     self._is_ticking = True
                     self._limits.tick((), run.started_at)
@@ -125,6 +125,14 @@ class Slots:
                 self._journal.tell(Signalled(monotonic()))
 
     def _finish(self, run: Run, given: Any, error: BaseException | None) -> None:
+        try:
+            self._end(run, given, error)
+        except BaseException:  # as with no memory left. The worker must not wait for an end that never comes
+            with contextlib.suppress(BaseException):
+                traceback.print_exc()
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def _end(self, run: Run, given: Any, error: BaseException | None) -> None:
         if self._journal.is_forked:  # a rollout's fork has returned from the function, or called `sys.exit`
             os._exit(error.code if isinstance(error, SystemExit) and type(error.code) is int else bool(error))
         now, spoilt = monotonic(), ""
@@ -140,20 +148,22 @@ class Slots:
             end, spoilt = verdicts.verdict_on(run, error, now, self._health.has_grown)
         elif error:
             traceback.clear_frames(error.__traceback__)  # they hold its subprocesses
+        if (sys.stdout, sys.stderr) != self._outputs:
+            mend_output()
         with self._lock:
             limit_s = run.grant.timeout_s
             if limit_s and now - run.started_at > limit_s and not run.verdict:
                 self._limits.tick(self.runs.values(), now)
                 run.verdict = self._limits.verdict_on(run, len(self.runs), now, has_ended=True)
             end = run.verdict or end or Ended(run.id, now, Happened.STOPPED)
-            if self._notices.take():
+            if (run.offspring or error) and self._notices.take():
                 self._journal.tell(Signalled(now))
             if spoilt:
                 self._journal.write(Spoilt(spoilt))
             if run.offspring or run.calls:
                 end.is_doubtful = is_doubtful(run)
                 self._note_leavings(run)
-            run.has_ended, run.task, run.interrupt = True, None, None
+            run.release()
             del self.runs[run.id]
             self._journal.write(end)
             self._ends += 1

@@ -17,7 +17,7 @@ from typing import Any
 from clippool.worker.seated.board import HELD_SINCE, HOLDER, NUDGE_SIGNAL, THREAD_PREFIX, THREADS
 from clippool.worker.seated.child.calls import THREAD_NAME, Calls
 from clippool.worker.seated.child.loop import SharedLoop, Task
-from clippool.worker.seated.child.run import CURRENT, Run
+from clippool.worker.seated.child.run import Run
 
 STOP_SIGNAL = signal.SIGUSR1
 BLOCKED_S = 0.25  # a callback that has run this long is in the team's code, and may be interrupted there
@@ -38,7 +38,6 @@ class Ways:
         self._is_inline, self._main = is_inline, threading.get_ident()
         self._inline = queue.SimpleQueue[Run]()
         self._stoppable: Run | None = None  # by the signal
-        self._context = contextvars.copy_context()  # with what the team's modules have set
         asyncio.set_event_loop(self._loop)
         signal.signal(STOP_SIGNAL, self._on_signal)
         signal.signal(NUDGE_SIGNAL, lambda *_: time.sleep(0.02))
@@ -48,7 +47,7 @@ class Ways:
             self._loop.run_forever()  # a rollout may stop it
         while True:
             run = self._inline.get()
-            contextvars.copy_context().run(self._run_inline, run)
+            run.context.run(self._run_inline, run)
             while run.task and not run.has_ended:
                 with contextlib.suppress(RuntimeError):
                     self._loop.run_until_complete(run.task)
@@ -74,11 +73,8 @@ class Ways:
             self._loop.call_soon_threadsafe(self._start_task, run, None, context=_NOBODYS)
 
     def _start_task(self, run: Run, work: Coroutine[Any, Any, Any] | None) -> None:
-        context = self._context.copy()
-        if not run.job.is_harness:
-            context.run(CURRENT.set, run)
         run.busy_seen_s = self._shared.busy_s
-        run.task = task = Task(self._as_task(run, work), loop=self._loop, context=context)
+        run.task = task = Task(self._as_task(run, work), loop=self._loop, context=run.context)
         task.run = run
 
     async def _as_task(self, run: Run, work: Coroutine[Any, Any, Any] | None) -> None:
@@ -124,7 +120,6 @@ class Ways:
 
     def _run_inline(self, run: Run) -> None:
         """Here a signal interrupts even a call that is blocked."""
-        CURRENT.set(run)
         try:
             try:
                 self._stoppable = run
@@ -143,7 +138,6 @@ class Ways:
 
     def _in_thread(self, run: Run) -> None:
         """Python can interrupt a thread only between its calls, so a blocked call first has to return."""
-        CURRENT.set(run)
         if run.grant.timeout_s:
             run.thread, run.cpu_from_s = threading.get_ident(), time.process_time()
             if sys.platform == "linux":
@@ -157,7 +151,7 @@ class Ways:
                     run.interrupt = lambda _: ctypes.pythonapi.PyThreadState_SetAsyncExc(thread, stop)
                     if run.is_stopping:
                         raise _Stopped
-                given = run.call()
+                given = run.context.run(run.call)
             finally:
                 with run.journal.lock:
                     run.interrupt = None
