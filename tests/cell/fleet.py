@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from clippool.cell.interface import GATE_SHIFT
 from clippool.model.causes import Cause
 from clippool.model.draws import Runner
 from clippool.wire.fleet import ANSWER, BRIEF, EVENT, FRAME, HELD, ORDER, Brief, Do, Happened, Hello
@@ -98,9 +99,9 @@ class Answer(NamedTuple):
 
 
 class Worker:
-    def __init__(self, world, name, slots, slowness=1, task=None, **info):
+    def __init__(self, world, name, slots, slowness=1, task=None, gate=0, **info):
         self.world, self.slots, self.slowness, self.task = world, slots, slowness, task or world.task
-        self.link, self.clock_s = next(world.serials), world.random.uniform(0, 1e5)
+        self.link, self.clock_s = gate << GATE_SHIFT | next(world.serials), world.random.uniform(0, 1e5)
         info = {"zone": name, "form": "rollout", "run_id": str(self.link), **info}
         self.info = WorkerInfo(name, "t:run", slots=slots, **info)
         self.key = Runner(name, self.info.team or "", "", self.info.run_id, self.info.task_version or "").key

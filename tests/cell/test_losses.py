@@ -23,7 +23,7 @@ def test_a_worker_that_leaves_loses_only_what_it_began_and_at_once():
     world.run(0.1)
     assert kinds_of(job) == {("PREEMPTED", False, None): 4} and not leaving.running
     assert all(row.seconds > 1 for row in job.lost) and job.at_stage(Stage.DENIED)
-    assert [one.live for one in world.cell.statuses(world.now) if one.name == "w0"] == [False]
+    assert [one.name for one in world.cell.statuses(world.now)] == ["w1"]
     world.finish()
 
 
@@ -95,8 +95,10 @@ def test_a_leader_that_hears_nobody_gives_nobody_up():
 
 
 def test_workers_whose_gate_is_lost_have_time_to_call_another():
-    world, job, *workers = started(steady(4), workers=9, shards=40)
-    for worker in workers[:3]:
+    world, job, *_ = started(steady(4), workers=6, shards=40)
+    workers = world.fleet(3, gate=1)
+    world.run(1)
+    for worker in workers:
         worker.is_cut_off = True
         world.at(world.now + 4.5, setattr, worker, "is_cut_off", False)
     world.finish()

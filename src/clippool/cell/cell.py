@@ -15,7 +15,9 @@ from collections.abc import Iterable, Mapping
 from clippool.cell import (
     answering,
     endgame,
+    goals,
     hangs,
+    hasty,
     hearing,
     invariants,
     lengths,
@@ -39,7 +41,7 @@ from clippool.model.fleet import Verdict, WorkerStatus
 from clippool.wire.fleet import Hello
 
 QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
-SWEEP_S_PER_DRAW = 5e-7
+MIN_SWEEP_S, SWEEP_S_PER_DRAW = 0.03, 5e-7
 MIN_REVIEW_S, REVIEW_S_PER_DRAW, REVIEW_S_PER_GROUP = 0.25, 2.5e-6, 1e-4
 
 
@@ -48,7 +50,7 @@ class Cell:
         self.leader_id = leader_id
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
-        self._turn_at = self._sweep_at = self._review_at = self._now = now
+        self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
         self._may_answer = False
 
     def add(self, job: Loaded, now: float) -> None:
@@ -56,7 +58,7 @@ class Cell:
         self._dealer.shares.is_stale, self._turn_at, self._sweep_at = (
             True,
             now,
-            min(self._sweep_at, now + QUIET_S),
+            min(self._sweep_at, self._swept_at + QUIET_S),
         )
 
     def suspend(self, token: int, now: float) -> None:
@@ -103,8 +105,11 @@ class Cell:
         settling.settle(state, now)
         if now >= self._review_at:
             self._review(now)
+        if is_swept := now >= self._sweep_at and state.jobs.count:
+            hasty.hold_back(state, now - self._swept_at)
+            goals.review(state, now)
         self._dealer.deal(now)
-        if now >= self._sweep_at and state.draws.count:
+        if is_swept:
             self._sweep(now)
         changes, self._may_answer = state.journal.take(now), True
         has_work = state.jobs.count or state.workers.count
@@ -119,13 +124,14 @@ class Cell:
         dealer.pass_waiting(waiting, now)
         endgame.recall(state, waiting, dealer.supply, now)
         endgame.finish(state, bool(dealer.supply.any()), now)
-        self._sweep_at = now + SWEEP_S_PER_DRAW * state.draws.count
+        self._swept_at, self._sweep_at = now, now + max(MIN_SWEEP_S, SWEEP_S_PER_DRAW * state.draws.count)
 
     def _review(self, now: float) -> None:
         state, groups = self._state, 0
         upkeep.tidy(state)
         self._silence.review(now)
-        if len((running := lengths.Running.of(state)).rows):
+        hasty.review(state, running := lengths.Running.of(state))
+        if len(running.rows):
             groups = lengths.review(state, running)
         if state.jobs.count:
             slow.review(state, running, now)

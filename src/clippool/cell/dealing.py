@@ -45,7 +45,8 @@ class Dealer:
         if (are_stuck := state.journal.are_stuck(now)).any():
             self._withdraw(are_stuck, now)
         self._reruns = retries.due_reruns(state, now)
-        waiting = jobs.undealt + np.bincount(state.draws.job.take(self._reruns), minlength=jobs.capacity)
+        waiting = np.bincount(state.draws.job.take(self._reruns), minlength=jobs.capacity)
+        waiting += jobs.undealt - jobs.kept_back
         self.supply = np.maximum(np.minimum(waiting, jobs.max_running - jobs.busy), 0)
         self.supply *= ~(are_stuck | jobs.is_out) & (jobs.rests_until <= now)
         self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
@@ -66,19 +67,20 @@ class Dealer:
         for choice, pool in sorted(pools.items(), key=lambda one: one[0].count(1)):
             own = takers if len(pools) == 1 else takers[np.isin(kinds[takers], pool)]
             supply = self.supply * (np.frombuffer(choice, bool)[audiences] & are_wanted)
-            seats = np.minimum(room[own], self._free_seats(own))
+            seats = np.minimum(room[own], self._most_grants(own))
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
                 served, counts, are_small = self.shares.split(supply, count)
                 self._budget -= (count := int(counts.sum()))
                 self._grant(served, counts, are_small, self._spread(own, seats, count), now)
 
-    def _free_seats(self, workers: Array) -> Array:
+    def _most_grants(self, workers: Array) -> Array:
         """Ends that await their receipts hold seats too, but only a large range can run out."""
-        state, free = self._state, np.full(len(workers), MAX_SEATS // 2)
+        state = self._state
+        most: Array = np.minimum(state.workers.allowance.take(workers), MAX_SEATS // 2).astype(np.intp)
         if len(large := where(state.seats.size[workers] > MAX_SEATS // 4)):
             held = np.bincount(state.draws.worker, minlength=state.workers.capacity)
-            free[large] = np.maximum(MAX_SEATS - held[workers[large]], 0)
-        return free
+            most[large] = (MAX_SEATS - held[workers[large]]).clip(0, most[large])
+        return most
 
     def _spread(self, workers: Array, seats: Array, count: int) -> Array:
         """A worker for each of so many grants, in random order. Idle slots are filled before spare seats."""
@@ -114,6 +116,7 @@ class Dealer:
             draws.owe(rows, Do.GRANT)
             draws.aged.add(rows)
             state.occupy(rows, worker)
+            np.subtract.at(state.workers.allowance, worker, 1.0)
             state.journal.write(rows, Stage.GRANTED)
 
     def _take_reruns(

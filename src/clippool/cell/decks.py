@@ -12,7 +12,7 @@ import numpy as np
 from clippool.cell.columns import Array, where
 from clippool.cell.state import State
 from clippool.model.spec import Spec
-from clippool.stopping import order_of
+from clippool.stopping import looks_of, order_of
 
 GROUP_SHIFT = 21  # a *card* has a rollout's number in so many bits, and its group above them
 ROLLOUT_BITS = (1 << GROUP_SHIFT) - 1
@@ -30,26 +30,35 @@ def begin(state: State, job: int, is_fresh: Array) -> None:
 
 
 def _packs(spec: Spec, fresh_bits: Array | None, random: np.random.Generator) -> Iterator[Array]:
-    per_shard, shards = spec.planned_rollouts or 1, order_of(spec)
+    per_shard, block = spec.planned_rollouts or 1, min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS)
+    for firsts in _looks(spec, fresh_bits):
+        while len(firsts):
+            count = block * max(PACK_CARDS // (block * per_shard), 1)
+            count = count if count + block <= len(firsts) else len(firsts)
+            cards: Array = (firsts[:count, None] + np.arange(per_shard, dtype=np.uint32)).ravel()
+            firsts = firsts[count:]
+            whole = max(count // block - 1, 0) * block * per_shard  # the last block takes what is left over
+            blocks = cards[:whole].reshape(-1, block * per_shard)
+            random.permuted(blocks, axis=1, out=blocks)
+            random.shuffle(cards[whole:])
+            if fresh_bits is not None:
+                cards = cards[fresh_bits[(cards & ROLLOUT_BITS) >> 3] << (cards & 7) & 0x80 > 0]
+            yield cards
+
+
+def _looks(spec: Spec, fresh_bits: Array | None) -> list[Array]:
+    """The first card of each shard that has a fresh rollout, by look. With no goal there is one look."""
+    per_shard, shards, ends = (
+        spec.planned_rollouts or 1,
+        order_of(spec),
+        np.array(looks_of(spec)[:-1], np.intp),
+    )
     firsts = (shards * per_shard | spec.group_index()[shards] << GROUP_SHIFT).astype(np.uint32)
     if fresh_bits is not None:
         is_fresh = np.unpackbits(fresh_bits, count=spec.shards * per_shard).reshape(-1, per_shard)
-        firsts = firsts[np.take(is_fresh.any(1), shards)]
-        del is_fresh
-    del shards  # a generator keeps its locals
-    block = min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS)
-    while len(firsts):
-        count = block * max(PACK_CARDS // (block * per_shard), 1)
-        count = count if count + block <= len(firsts) else len(firsts)
-        cards: Array = (firsts[:count, None] + np.arange(per_shard, dtype=np.uint32)).ravel()
-        firsts = firsts[count:]
-        whole = max(count // block - 1, 0) * block * per_shard  # the last block also takes what is left over
-        blocks = cards[:whole].reshape(-1, block * per_shard)
-        random.permuted(blocks, axis=1, out=blocks)
-        random.shuffle(cards[whole:])
-        if fresh_bits is not None:
-            cards = cards[fresh_bits[(cards & ROLLOUT_BITS) >> 3] << (cards & 7) & 0x80 > 0]
-        yield cards
+        kept = where(np.take(is_fresh.any(1), shards))
+        firsts, ends = firsts[kept], kept.searchsorted(ends)
+    return np.split(firsts, ends) if len(ends) else [firsts]
 
 
 def take(state: State, job: Array, rank: Array) -> tuple[Array, Array]:

@@ -31,7 +31,8 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
     is_asked, is_sound = draws.is_recalled.take(waiting), are_sound(state)
     asked, rows = waiting.compress(is_asked), waiting.compress(~is_asked & (draws.owed.take(waiting) == 0))
     busy = workers.busy - np.bincount(draws.worker[asked], minlength=workers.capacity)
-    idle = totals(workers.kind, np.maximum(workers.slots - workers.busy, 0) * is_sound, len(matrix)) @ matrix
+    idle = np.minimum(np.maximum(workers.slots - workers.busy, 0), np.floor(workers.allowance)) * is_sound
+    idle = totals(workers.kind, idle, len(matrix)) @ matrix
     idle -= np.bincount(jobs.audience[draws.job[asked]], minlength=len(idle))
     may_move = (idle.take(jobs.audience) > 0) & (supply == 0)
     # A stale grant is recalled at once if its worker has more than it needs, and else after a draw's length.
@@ -62,8 +63,10 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
 def finish(state: State, has_backlog: bool, now: float) -> None:
     """Hurry each job's last draws, and close without them if it can."""
     draws, jobs = state.draws, state.jobs
-    is_dealt = (jobs.left > 0) & (jobs.undealt == 0)
-    is_last = is_dealt & (jobs.left <= (LAST_DRAWS_WITH_BACKLOG if has_backlog else LAST_DRAWS))
+    is_dealt = (jobs.left > jobs.undealt) & (jobs.undealt == jobs.kept_back)
+    is_last = is_dealt & (
+        jobs.left - jobs.undealt <= (LAST_DRAWS_WITH_BACKLOG if has_backlog else LAST_DRAWS)
+    )
     # No scores scatter by more than half of their range.
     may_spare = is_dealt & (jobs.left < MAX_SHIFT * np.sqrt(jobs.size) / 2) & (jobs.left != jobs.unspared)
     if not (is_ending := is_last | may_spare).any():

@@ -22,8 +22,7 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         draws = state.draws
         written = state.journal.write(rows, Stage.SCORED, given, draws.text[rows].tolist())
         written["seconds"], written["cause"] = draws.age[rows], cause
-        scores.tally(state, draws.job[rows], draws.group[rows], scores.values_of(given))
-        _close(state, rows)
+        _count(state, rows, scores.values_of(given))
 
 
 def deny(state: State, rows: Array, due_at: float | Array) -> Array:
@@ -62,8 +61,7 @@ def give_up(state: State, queued: Array) -> None:
         draws, jobs = state.draws, state.draws.job[queued]
         draws.worker[queued], draws.generation[queued] = draws.loser[queued], state.jobs.generation[jobs]
         state.journal.write(queued, Stage.SCORED)["seconds"] = math.nan
-        scores.tally(state, jobs, draws.group[queued], np.full(state.jobs.metrics[jobs].sum(), math.nan))
-        _close(state, queued)
+        _count(state, queued, np.full(state.jobs.metrics[jobs].sum(), math.nan))
 
 
 def declared_scores(state: State, rows: Array, cause: Array) -> list[bytes]:
@@ -77,6 +75,14 @@ def declared_scores(state: State, rows: Array, cause: Array) -> list[bytes]:
 
 def have_declared_scores(state: State, rows: Array, cause: Array) -> Array:
     return sizes_of(declared_scores(state, rows, cause)) > 0
+
+
+def _count(state: State, rows: Array, values: Array) -> None:
+    draws, jobs = state.draws, state.draws.job.take(rows)
+    scores.tally(state, jobs, draws.group.take(rows), values)
+    if state.shards.capacity:
+        scores.tally_shards(state, jobs, draws.rollout.take(rows), values)
+    _close(state, rows)
 
 
 def _rerun(state: State, rows: Array, due_at: float | Array) -> Array:

@@ -13,6 +13,7 @@ from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.wire.fleet import Hello
 
 TURN_S = 0.02
+GATE_SHIFT = 32  # the bits of a link above these name its gate
 
 
 class Messages(NamedTuple):

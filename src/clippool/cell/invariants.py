@@ -25,6 +25,7 @@ def check(state: State) -> None:
         "a job's `left` is its deck and its awaited draws": (
             jobs.left == jobs.undealt + totals(draws.job, is_awaited, jobs.capacity)
         ),
+        "only undealt rollouts are kept back": jobs.kept_back <= jobs.undealt,
         "a job's busy draws are counted": jobs.busy == totals(draws.job, draws.is_busy, jobs.capacity),
         "a worker's busy draws are counted": workers.busy
         == totals(draws.worker, draws.is_busy, workers.capacity),

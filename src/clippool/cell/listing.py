@@ -21,13 +21,9 @@ def _are_live(state: State, now: float) -> Array:
 
 
 def statuses(state: State, now: float) -> list[WorkerStatus]:
-    """Of the latest run of each worker."""
-    workers, is_live, found = (
-        state.workers,
-        _are_live(state, now),
-        dict[tuple[str, str | None], WorkerStatus](),
-    )
-    own = where(workers.kind)
+    """Of the latest run of each live worker."""
+    workers, found = state.workers, dict[tuple[str, str | None], WorkerStatus]()
+    own = where(_are_live(state, now))
     speeds = np.full(len(own), np.nan)
     if (is_timed := (workers.finished[own] >= TIMED_DRAWS) & (workers.expected[own, 0] > 0)).any():
         slownesses = slow.slownesses(*slow.counts_of(state, own[is_timed], Running.of(state)))
@@ -41,7 +37,7 @@ def statuses(state: State, now: float) -> list[WorkerStatus]:
             name=info.name,
             task=info.task,
             standing=verdict.kind if verdict else _standing(state, worker),
-            live=is_live.item(worker),
+            live=True,
             slots=info.slots,
             zone=info.zone,
             task_version=info.task_version,
@@ -58,6 +54,8 @@ def _standing(state: State, worker: int) -> Standing:
     workers = state.workers
     if workers.slowness[worker] > 1:
         return "slow"
+    if workers.allowance[worker] < np.inf:
+        return "hasty"
     return (
         "failing" if workers.is_failing[worker] else "new" if workers.shards[worker] < NEW_SHARDS else "good"
     )

@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import decks, lengths, scores
+from clippool.cell import decks, goals, lengths, scores
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -39,7 +39,6 @@ def refusal_of(spec: Spec) -> str | None:
         > MAX_SINGLE_ROLLOUTS,
         f"the redundancy {spec.redundancy}": spec.redundancy not in ("none", "hedge"),
         "named limits": bool(spec.limits),
-        "a goal": bool(spec.stop),
     }
     lacking = " and ".join(what for what, is_needed in needs.items() if is_needed)
     return f"a scheduler that supports {lacking}" if lacking else None
@@ -62,6 +61,8 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         is_fresh = ~loaded.is_done
         is_fresh[loaded.draws.array["rollout"]] = False
         decks.begin(state, job, is_fresh)
+        if spec.stop:
+            jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded.is_done)
         if loaded.draws.rows:
             _read_draws(state, job, loaded, group_of, now)
         if loaded.sample.rows:
@@ -156,7 +157,10 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
     state.jobs.left[job] += len(rows)
     draws.queued.add(queued)
     if is_scored.any():
-        _learn(state, job, loaded.draws.take(where(is_scored)), group_of, 1)
+        _learn(state, job, later := loaded.draws.take(where(is_scored)), group_of, 1)
+        scores.tally_shards(
+            state, np.full(len(later.array), job), later.array["rollout"], later.score_matrix.ravel()
+        )
 
 
 def _workers_of(state: State, keys: Array, table: Draws, now: float) -> Array:

@@ -41,6 +41,18 @@ def fail_unfit(state: State, rows: Array) -> None:
         draws.text[row] = draws.text[row][: draws.uri_bytes[row]] + error.encode()
 
 
+def tally_shards(state: State, jobs: Array, rollouts: Array, values: Array) -> None:
+    """Only the jobs that have a goal keep these sums."""
+    sums, metrics = state.shards, state.jobs.metrics.take(jobs)
+    if (has_goal := sums.size.take(jobs) > 0).any():
+        firsts = sums.first[jobs] + rollouts // state.jobs.per_shard[jobs] * metrics
+        places, values = spans(firsts[has_goal], metrics[has_goal]), values[has_goal.repeat(metrics)]
+        np.add.at(sums.ended, places, 1.0)
+        places, values = places[~np.isnan(values)], values[~np.isnan(values)]
+        for column, power in (sums.count, 0), (sums.total, 1), (sums.squares, 2):
+            np.add.at(column, places, values**power)
+
+
 def tally(state: State, jobs: Array, groups: Array, values: Array, weight: float = 1.0) -> None:
     moments, places, is_blank = state.moments, _places(state, jobs, groups), np.isnan(values)
     if is_blank.any():

@@ -11,20 +11,18 @@ import numpy as np
 
 from clippool.cell import ending
 from clippool.cell.columns import Array, are_first, totals, where
+from clippool.cell.interface import GATE_SHIFT
 from clippool.cell.state import State
 from clippool.cell.tables import CLAIMED, LISTED, NO_SESSION, OPEN
 from clippool.model.causes import Cause
 from clippool.model.draws import SUSPICIONS
-from clippool.scheduler.workers.waves import RECENT_S, WAVE_WORKERS, Death, Proven, Zones, in_waves
+from clippool.scheduler.workers.waves import RECENT_S, Death, Proven, Zones, in_waves
 from clippool.wire.fleet import Do
 from clippool.wire.work import MAX_BEAT_S
 
 LEASE_S = 5.0
 SILENT_S = 3.0  # a worker that has been silent for so long counts toward a wave
-MANY_SHARE, MANY_LEASE_S = (
-    0.1,
-    8.0,
-)  # if so many are silent they may have lost their gate, and be calling another
+GATE_LEASE_S = 8.0  # for the workers of a silent gate, who may be calling another
 RESTART_LEASE_S = 30.0  # for draws whose ages are forgotten, since all their replicas have restarted
 AGE_SHARE, MAX_LEASE_S = 0.1, 120.0  # a worker is awaited for this share of the time that its draws have run
 STALL_S = 0.25  # a longer gap between turns shows that this process stood still
@@ -57,10 +55,19 @@ class Silence:
         silent_s = (state.listened_s - since_s - state.lag_s) * (workers.key != 0)
         if len(late := where(silent_s > LEASE_S)):
             silent = where((silent_s > SILENT_S) & (workers.fate == 0) & ~workers.has_left)
-            is_many = len(silent) >= max(WAVE_WORKERS, MANY_SHARE * workers.count)
-            self._expire(late, silent_s, MANY_LEASE_S if is_many else LEASE_S, silent, now)
+            self._expire(late, silent_s, self._leases_s(silent), silent, now)
 
-    def _expire(self, late: Array, silent_s: Array, lease_s: float, silent: Array, now: float) -> None:
+    def _leases_s(self, silent: Array) -> Array:
+        """By worker. If all of a gate's workers are silent, it may be the gate that has gone."""
+        workers = self._state.workers
+        _, gate = np.unique(workers.link >> np.uint64(GATE_SHIFT), return_inverse=True)
+        is_heard = workers.is_linked & (workers.listened_s > self._state.listened_s - SILENT_S)
+        is_lost = (np.bincount(gate[silent], minlength=len(gate)) > 1) & (
+            totals(gate, is_heard, len(gate)) == 0
+        )
+        return np.where(is_lost[gate], GATE_LEASE_S, LEASE_S)
+
+    def _expire(self, late: Array, silent_s: Array, leases_s: Array, silent: Array, now: float) -> None:
         state, draws, workers = self._state, self._state.draws, self._state.workers
         late = late[(workers.fate[late] == 0) | (workers.busy[late] > 0)]
         if not len(late):
@@ -71,7 +78,7 @@ class Silence:
         worker, ages_s = draws.worker[rows], draws.age[rows]
         waits_s = np.where(np.isnan(ages_s), RESTART_LEASE_S, np.minimum(AGE_SHARE * ages_s, MAX_LEASE_S))
         counts = np.maximum(totals(worker, ages_s != 0, workers.capacity), 1)
-        is_late &= silent_s > np.maximum(np.bincount(worker, waits_s, workers.capacity) / counts, lease_s)
+        is_late &= silent_s > np.maximum(np.bincount(worker, waits_s, workers.capacity) / counts, leases_s)
         is_late |= workers.fate > 0
         late = where(is_late)
         if len(dead := late[workers.fate[late] == 0]):

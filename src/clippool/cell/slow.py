@@ -165,7 +165,7 @@ def _stop(state: State, running: Running, now: float) -> None:
     may_stop = (slowness > FAR_SLOWER) | (
         quick <= np.maximum(QUICK_DRAWS * np.sqrt(jobs.size[job]), MIN_QUICK_DRAWS)
     )
-    may_stop &= has_others & jobs.may_hedge[job] & (jobs.left[job] <= 2 * jobs.busy[job])
+    may_stop &= has_others & jobs.may_hedge[job] & ((jobs.left - jobs.kept_back)[job] <= 2 * jobs.busy[job])
     at = at[may_stop]
     note_ended(state, running.worker[at], running.group[at], running.age_s[at], is_finished=False)
     ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)

@@ -17,6 +17,7 @@ from clippool.cell.tables import (
     Moments,
     Names,
     Seats,
+    Shards,
     WorkerTable,
 )
 from clippool.model.draws import Runner
@@ -28,7 +29,8 @@ class State:
         self.leader_id, self.random = leader_id, np.random.default_rng(seed)
         self.draws, self.jobs, self.workers = DrawTable(), JobTable(), WorkerTable()
         self.seats, self.decks, self.names = Seats(), Decks(), Names()
-        self.groups, self.moments = Groups(), Moments()
+        self.groups, self.moments, self.shards = Groups(), Moments(), Shards()
+        self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, now)
         self.job_rows: dict[int, int] = {}  # by token
@@ -53,7 +55,7 @@ class State:
         if not (job := self.job_rows.get(token, 0)):
             job = self.job_rows[token] = self.jobs.add(1).item()
             self.jobs.stage[job], self.jobs.token[job] = UNREAD, token
-            for arena in self.decks, self.names, self.groups, self.moments:
+            for arena in self.by_job:
                 arena.fit(self.jobs.capacity)
         return job
 
@@ -127,6 +129,7 @@ class State:
 
     def clear_job(self, job: int) -> None:
         """Give back the ranges of a job that is no longer active."""
-        for arena in self.decks, self.names, self.groups, self.moments:
+        for arena in self.by_job:
             arena.size[job] = 0
-        self.jobs.left[job], self.jobs.undealt[job], self.jobs.packs[job] = 0, 0, None
+        self.jobs.left[job] = self.jobs.undealt[job] = self.jobs.kept_back[job] = 0
+        self.jobs.packs[job] = self.jobs.looks[job] = None

@@ -106,7 +106,10 @@ class JobTable(Table):
 
     packs = column(object, None)  # the rest of its deck. See `decks`
     undealt = column(np.intp)  # its rollouts that have had no draw
-    left = column(np.intp)  # those, and its queued and open draws
+    kept_back = column(np.intp)  # the last of those, which are past the look that its goal has come to
+    looks = column(object, None)  # `goals.Looks`
+    read_at = column(np.float64, -math.inf)  # when they are next read
+    left = column(np.intp)  # its undealt rollouts, and its queued and open draws
     busy = column(np.intp)  # its draws that are
     is_over = column(bool)  # the store has been told so
     is_pass_fail = column(bool, True)  # every score so far is 0 or 1
@@ -164,6 +167,10 @@ class WorkerTable(Table):
     excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
     is_odd = column(bool)
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
+    last_job = column(np.intp)  # that it scored in
+    is_fast = column(bool)  # see `hasty`
+    is_vouched_for = column(bool)
+    allowance = column(np.float64, math.inf)  # of grants. It is finite only while it is hasty
     streak = column(np.intp)  # of failures, since its last score
     failed_s = column(np.float32, math.inf)
     is_failing = column(bool)
@@ -212,3 +219,12 @@ class Moments(Arena):
     total = column(np.float64)
     squares = column(np.float64)
     blanks = column(np.float64)  # rollouts that ended with no score
+
+
+class Shards(Arena):
+    """By job that has a goal, then by shard, and then by metric: the sums of its scores."""
+
+    ended = column(np.float64)  # rollouts, with a score or none
+    count = column(np.float64)
+    total = column(np.float64)
+    squares = column(np.float64)

@@ -28,6 +28,7 @@ def tidy(state: State) -> None:
             del state.job_rows[token]
             state.unread.pop(token, None)
         jobs.free(where(is_spent))
+        workers.last_job[is_spent[workers.last_job]] = 0
     if (is_spent := (workers.fate > 0) & (workers.busy == 0)).any():
         is_spent[draws.worker] = is_spent[draws.loser] = False
         state.journal.runners = dict(state.journal.runners)  # earlier changes share the old one
@@ -39,7 +40,7 @@ def tidy(state: State) -> None:
         table.shrink()
     state.seats.fit(workers.capacity)
     state.seats.shrink()
-    for arena in state.decks, state.names, state.groups, state.moments:
+    for arena in state.by_job:
         arena.fit(jobs.capacity)
         arena.shrink()
     state.eligibility.tidy()

@@ -7,13 +7,14 @@ from functools import partial
 
 import msgspec
 
+from clippool.cell.interface import GATE_SHIFT
 from clippool.dispatch import relayed
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.gate import Gate
 from clippool.dispatch.leader import Leader
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
-from clippool.dispatch.relayed import GATE_SHIFT, Answers
+from clippool.dispatch.relayed import Answers
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec
 from clippool.reducer.process import Reducer

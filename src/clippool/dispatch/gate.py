@@ -13,11 +13,11 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from clippool.cell.interface import TURN_S
+from clippool.cell.interface import GATE_SHIFT, TURN_S
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.port import SchedulingPort
-from clippool.dispatch.relayed import GATE_SHIFT, Answers, Frames
+from clippool.dispatch.relayed import Answers, Frames
 from clippool.model.errors import ClippoolError, Malformed
 from clippool.reducer.ingest import Reporters
 from clippool.wire.fleet import FRAME, Hello

@@ -13,12 +13,12 @@ from functools import partial
 import numpy as np
 
 from clippool.cell.cell import Cell
-from clippool.cell.interface import TURN_S, Messages
+from clippool.cell.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.led_jobs import LedJobs
 from clippool.dispatch.port import SchedulingPort
-from clippool.dispatch.relayed import GATE_SHIFT, Answers, Frames
+from clippool.dispatch.relayed import Answers, Frames
 from clippool.model.changes import Tokens
 from clippool.model.fleet import Verdict
 from clippool.reducer import contained

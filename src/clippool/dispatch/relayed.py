@@ -5,8 +5,6 @@ import msgspec
 from clippool.cell.interface import TURN_S
 from clippool.wire.fleet import Hello
 
-GATE_SHIFT = 32  # a link's number has its gate's above these bits
-
 
 class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
     """One turn's frames, from a gate to their task's leader."""

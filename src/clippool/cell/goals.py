@@ -1,0 +1,104 @@
+"""Deals a job that has a goal one *look* at a time, so that it spends few rollouts past its stop.
+
+The replicas decide where such a job stops. A cell only foresees that, by the same rule, from its own sums of
+each shard's scores. Those leave out lost draws, and the scores that it never saw. So a wrong guess can cost
+rollouts or a few seconds, and never changes a result.
+"""
+
+import logging
+import math
+
+import numpy as np
+
+from clippool.cell.columns import Array, where
+from clippool.cell.state import State
+from clippool.cell.tables import ACTIVE
+from clippool.stopping import Rule, Scores, looks_of, order_of, waiting
+from clippool.stopping.order import MIN_LOOK_COVERAGE
+
+CLOSING_S = 5.0  # a job that seems to meet its goal closes in this time, or its replicas judge otherwise
+MIN_REST_S, REST_S_PER_SHARD = 0.05, 2e-5  # between two readings of one job
+MAX_READINGS = 4  # in a turn
+
+logger = logging.getLogger(__name__)
+
+
+class Looks:
+    def __init__(self, state: State, job: int, is_fresh: Array, is_finished: Array) -> None:
+        """The arrays are by rollout. `is_finished` has those whose scores it will not be told."""
+        spec = state.jobs.spec[job]
+        self.rule, self.sizes, order = Rule(spec), looks_of(spec), order_of(spec)
+        fresh = is_fresh.reshape(spec.shards, -1).sum(1)[order]
+        self.beyond = dict(
+            zip(self.sizes, fresh.sum() - fresh.cumsum()[np.array(self.sizes) - 1], strict=True)
+        )
+        self.unseen = where(is_finished.reshape(spec.shards, -1).sum(1)).tolist()
+        self.deal_to = self.at_least = self.sizes[0]
+        self.left, self.changed_at, self.met_at = -1, -math.inf, math.inf
+        state.shards.reserve(job, spec.shards * state.jobs.metrics.item(job))
+        state.jobs.kept_back[job] = self.beyond[self.deal_to]
+
+
+def review(state: State, now: float) -> None:
+    jobs = state.jobs
+    is_dealt = (jobs.kept_back > 0) & (jobs.undealt <= jobs.kept_back) & (jobs.stage == ACTIVE)
+    if len(due := where(is_dealt & (jobs.read_at <= now))):
+        for job in due[jobs.read_at[due].argsort()[:MAX_READINGS]].tolist():
+            looks = jobs.looks[job]
+            _advance(state, job, looks, now)
+            jobs.kept_back[job] = looks.beyond[looks.deal_to]
+            jobs.read_at[job] = now + max(MIN_REST_S, REST_S_PER_SHARD * looks.deal_to)
+
+
+def _advance(state: State, job: int, looks: Looks, now: float) -> None:
+    jobs, per_shard = state.jobs, state.jobs.per_shard.item(job)
+    if (left := jobs.left.item(job)) != looks.left:
+        looks.left, looks.changed_at = left, now
+        if left - jobs.kept_back[job] <= (1 - MIN_LOOK_COVERAGE) * looks.deal_to * per_shard:
+            _read(state, job, looks, now)
+    usual_s = state.groups.p99_s[state.groups.rows_of(np.array([job]))].max()
+    is_few = (awaited := left - jobs.kept_back.item(job)) > 0 and waiting.are_few(awaited, looks.deal_to)
+    if now > looks.met_at + CLOSING_S or (is_few and waiting.is_overdue(now - looks.changed_at, usual_s)):
+        looks.deal_to = looks.at_least = waiting.look_after(looks.sizes, looks.deal_to)
+        looks.changed_at, looks.met_at = now, math.inf
+
+
+def _read(state: State, job: int, looks: Looks, now: float) -> None:
+    try:
+        advice = looks.rule.advise(_scores(state, job, looks), looks.unseen)
+    except Exception:  # one job's error must not stop the others. Its replicas say what is wrong
+        logger.exception("failed to check a job's goal, so all of its shards are dealt")
+        looks.deal_to = looks.sizes[-1]
+        return
+    if advice.is_met and advice.deal_to < looks.at_least:
+        # The replicas have judged otherwise, so only they can tell when it is met. They read each whole look.
+        is_whole = state.jobs.left[job] == state.jobs.kept_back[job]
+        looks.met_at = min(looks.met_at, now) if is_whole else math.inf
+    else:
+        looks.met_at = min(looks.met_at, now) if advice.is_met else math.inf
+        looks.deal_to = max(advice.deal_to, looks.deal_to)
+
+
+def _scores(state: State, job: int, looks: Looks) -> Scores:
+    """Of the shards whose rollouts have all ended, and have a score."""
+    sums, own, per_shard = state.shards, state.shards.rows_of(np.array([job])), state.jobs.per_shard[job]
+    ended, count, total, squares = (
+        one[own].reshape(-1, state.jobs.metrics[job])
+        for one in (sums.ended, sums.count, sums.total, sums.squares)
+    )
+    is_whole = ended[:, 0] >= per_shard
+    looks.unseen = sorted({*looks.unseen, *where(is_whole & (count.sum(1) == 0)).tolist()})
+    shards = where(is_whole & (count.sum(1) > 0))
+    count, total = count[shards], total[shards]
+    mean = total / np.maximum(count, 1)
+    spread = squares[shards] - total * mean
+    precision = np.divide(
+        count * (count - 1), spread, out=np.full_like(mean, math.inf), where=spread > 1e-12 * squares[shards]
+    )
+    rows = {
+        "shard": shards,
+        "values": np.stack([mean, np.where(count > 0, precision, 0), count], -1),
+        "worker": np.zeros(len(shards), np.uint64),
+        "unscored": (per_shard - count.max(1, initial=0)).astype(np.uint32),
+    }
+    return Scores.of_rows(looks.rule.spec, rows)
