@@ -55,7 +55,7 @@ class Cluster:
 
     async def _reach(self, *_, **__):
         nodes = [Node(name=name[:2], host="", port=0, reducers=1, ledger=True) for name in REPLICAS]
-        versions = {KEY: id(self.open)} if self.open else {}
+        versions = {KEY: hash((self.run, self.open.cursor.nonce))} if self.open else {}
         answer = Surveyed(nodes, None, list(range(PARTITIONS)), versions, now_ms=12, run=self.run)
         return Reach(nodes, PartitionMap.first([REPLICAS] * PARTITIONS), dict.fromkeys(REPLICAS, answer))
 
