@@ -37,9 +37,9 @@ def cpus_in(text):
     return range(int(first), int(last or first) + 1)
 
 
-def kill_leader(cluster):
+def kill_leader(cluster, fault):
     reducers = list(reducers_of(cluster.config.nodes))
-    cluster.kill(node_of(Places(reducers, None, 0).owner_of(TASK)))
+    {"kill": cluster.kill, "pause": cluster.pause}[fault](node_of(Places(reducers, None, 0).owner_of(TASK)))
 
 
 def local(options):
@@ -66,7 +66,7 @@ def local(options):
             part = fleet.spawn(command, options.out / "parts.log")
             stack.callback(part.wait)
             stack.callback(part.terminate)
-        is_right = team.run(options, partial(kill_leader, cluster))
+        is_right = team.run(options, partial(kill_leader, cluster, options.fault))
     table.run(options)
     return is_right
 

@@ -27,6 +27,7 @@ class Options:
     cluster_cpus: str = ""
     load_cpus: str = ""
     kill_at_s: float = 0  # after the first submit
+    fault: str = "kill"  # or "pause", which like a loss of power closes no connection
 
     @cached_property
     def shards_by_job(self):

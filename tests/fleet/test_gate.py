@@ -1,14 +1,12 @@
 """A worker's link and a gate, over real sockets. The leader only echoes."""
 
 import asyncio
-import functools
 import socket
 import time
 from unittest.mock import Mock
 
 import msgspec
 import pytest
-import uvloop
 
 from clippool.client import fleet_link
 from clippool.client.fleet_link import FleetLink
@@ -28,6 +26,7 @@ from clippool.server.routing import Router
 from clippool.wire.fleet import FRAME, MAX_FRAME_BYTES, Hello
 from clippool.wire.gate import PATH, Kind, Piece, packet
 from clippool.wire.work import WorkerInfo
+from tests.fleet.scenarios import scenario, until
 
 pytestmark = pytest.mark.integration
 both_ways = pytest.mark.parametrize("upgrades", [True, False], ids=["upgraded", "tunnel"])
@@ -36,13 +35,6 @@ both_ways = pytest.mark.parametrize("upgrades", [True, False], ids=["upgraded", 
 def frame(body=b"", hello=None):
     packed = msgspec.msgpack.encode(Hello(hello)) if hello else b""
     return FRAME.struct.pack(0, 0, 0, 0, 0, 0, len(body), len(packed), 1, False) + body + packed
-
-
-async def until(condition):
-    async with asyncio.timeout(30):
-        while not (value := condition()):
-            await asyncio.sleep(0.005)
-    return value
 
 
 class Node:
@@ -110,14 +102,6 @@ async def connected(*urls, **options):
     link = start_worker(*urls, **options)
     await until(lambda: link.tasks[0].resets)
     return link
-
-
-def scenario(test):
-    @functools.wraps(test)
-    def run(**arguments):
-        uvloop.run(asyncio.wait_for(test(**arguments), 60))
-
-    return run
 
 
 @both_ways

@@ -8,6 +8,7 @@ from itertools import islice
 
 from clippool.cell.interface import Scheduler
 from clippool.dispatch.draw_store import DrawStore
+from clippool.dispatch.load_queue import LoadQueue
 from clippool.model.draws import job_token
 from clippool.model.errors import ClippoolError, Conflict, NotFound, Unavailable
 from clippool.model.spec import key_of
@@ -43,6 +44,7 @@ class LedJobs:
         self._jobs: dict[int, _Job] = {}  # by token
         self._tokens: dict[str, int] = {}  # by id
         self._sought: set[int] = set()
+        self._queue = LoadQueue()
         self._may_load = self._is_closed = False
 
     def __len__(self) -> int:
@@ -108,11 +110,12 @@ class LedJobs:
         failures = 0
         while True:
             await asyncio.sleep(wait_s)
-            if self._jobs.get(token) is not job:
-                return
-            announced = job.announced
             try:
-                loaded = await self._store.load(job.entry)
+                async with self._queue.turn(job.entry):
+                    if self._jobs.get(token) is not job:
+                        return
+                    announced = job.announced
+                    loaded = await self._store.load(job.entry)
                 break
             except (Conflict, NotFound):
                 if self._jobs.get(token) is job:

@@ -1,0 +1,56 @@
+"""Lets a leader load a few jobs at a time, so that it goes on granting while it takes over thousands.
+
+The most urgent go first, and then the largest and the newest, which are the likeliest to have work to grant.
+"""
+
+import asyncio
+import heapq
+import itertools
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from clippool.protocol.reports.values import Entry
+
+MAX_LOADS = 64  # at once
+HOLD_S = 0.5  # after this a load gives up its place, since a job with no quorum must hold up no other
+
+_Rank = tuple[int, int, int, int]
+
+
+class LoadQueue:
+    def __init__(self) -> None:
+        self._loop, self._ties = asyncio.get_running_loop(), itertools.count()
+        self._waiting: list[tuple[_Rank, asyncio.Future[None]]] = []
+        self._loading: set[asyncio.Future[None]] = set()
+
+    @asynccontextmanager
+    async def turn(self, entry: Entry) -> AsyncIterator[None]:
+        spec, admitted = entry.spec, self._loop.create_future()
+        rank = (
+            -spec.priority,
+            -spec.shards * (spec.planned_rollouts or 1),
+            -entry.accepted_ms,
+            next(self._ties),
+        )
+        if not self._waiting:
+            self._loop.call_soon(self._admit)
+        heapq.heappush(self._waiting, (rank, admitted))
+        await admitted
+        timer = self._loop.call_later(HOLD_S, self._leave, admitted)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            self._leave(admitted)
+
+    def _leave(self, admitted: "asyncio.Future[None]") -> None:
+        self._loading.discard(admitted)
+        self._admit()
+
+    def _admit(self) -> None:
+        """Many at a time, since claims that are made together share their messages."""
+        if len(self._loading) <= MAX_LOADS // 2:
+            while self._waiting and len(self._loading) < MAX_LOADS:
+                if not (admitted := heapq.heappop(self._waiting)[1]).done():
+                    self._loading.add(admitted)
+                    admitted.set_result(None)
