@@ -17,5 +17,7 @@ async def run(rollout):
         starts.write(f"{rollout.shard} {rollout.index} {who}\n")
     while rollout.shard >= params["held_from"] and not os.path.exists(params["go"]):
         await asyncio.sleep(0.05)
+    if rollout.shard == params.get("failing"):
+        raise KeyError("no such tool")
     rollout.set_uri(f"{rollout.shard}/{rollout.index}/{who}")
     return score(rollout.shard, rollout.index)

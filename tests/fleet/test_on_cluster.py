@@ -61,12 +61,13 @@ class Fleet:
             for child in psutil.wait_procs(children, 0)[1]:
                 child.kill()
 
-    def submit(self, held_from=SHARDS):
+    def submit(self, held_from=SHARDS, **more):
         """The rollouts of shards from `held_from` on run until `release`."""
         params = {
             "starts": str(self.folder / "starts"),
             "go": str(self.folder / "go"),
             "held_from": held_from,
+            **more,
         }
         spec = {"shards": SHARDS, "rollouts_per_shard": PER_SHARD, "min_coverage": 1.0, "deadline_s": 600}
         return self.client.submit(secrets.token_hex(8), task=self.task, params=params, **spec)
@@ -188,3 +189,12 @@ def test_a_job_is_read_while_it_runs_and_then_resumed_verified_and_compared(flee
     for one in resumed, again:
         assert verify(one.wait(), one.reports()).matches
     assert fleet.client.compare(resumed.id, again.id).difference == pytest.approx(0, abs=0.05)
+
+
+def test_a_failing_shards_error_is_shown_while_its_job_runs_and_after(fleet):
+    job, worker = fleet.submit(failing=3), fleet.hire()
+    (failure,) = wait_for(lambda: job.status().progress.failures)
+    assert (failure.shard, failure.worker) == (3, worker) and "no such tool" in failure.error
+    assert "no such tool" in job.explain(3).text
+    job.cancel()
+    assert [(one.shard, one.error) for one in job.wait().result.failures] == [(3, failure.error)]

@@ -43,12 +43,15 @@ def rank_test(rollouts: Rollouts, shared: Shared) -> WithinTasks:
         runners.of_report[reports.rows],
     )
     whole = reports.n * ~runners.is_shared[reports.rows]
-    across = across_job(
-        np.append(owner, shared.runner),
-        np.append(reports.x - mean, shared.score - picked(mean, shared.report)),
-        np.append(whole, np.ones(len(shared.runner))),
-        runners.count,
-    )
+
+    def across() -> Floats:
+        return across_job(
+            np.append(owner, shared.runner),
+            np.append(reports.x - mean, shared.score - picked(mean, shared.report)),
+            np.append(whole, np.ones(len(shared.runner))),
+            runners.count,
+        )
+
     # Draws that crashed or timed out thin a worker's scores too, so every cause counts.
     lost = np.bincount(rollouts.report_of(rollouts.draws.lost.slot) + 1, minlength=reports.count + 1)[1:]
     losses = Losses.of(shared, owner, 1.0 * lost, reports.rollouts, runners.count)

@@ -10,6 +10,7 @@ A worker's statistic is z = sum(T) / sqrt(sum(V)) over its shards, and its effec
 I = m (n - m) / n is the information in one shard.
 """
 
+from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -120,11 +121,11 @@ def across_job(runner: Ints, apart: Floats, rollouts: Floats, runners: int) -> F
 class WithinTasks:
     """The test's sums, which are by part.
 
-    `across` is how far each worker's mean over all its rollouts lies from its groups' means.
+    `across` finds how far each worker's mean over all its rollouts lies from its groups' means.
     """
 
-    def __init__(self, shared: Shared, is_named: Mask, across: Floats, losses: Losses) -> None:
-        self.shared, self._is_named, self._across, self._losses = shared, is_named, across, losses
+    def __init__(self, shared: Shared, is_named: Mask, across: Callable[[], Floats], losses: Losses) -> None:
+        self.shared, self._is_named, self._find_across, self._losses = shared, is_named, across, losses
         (self.part, report, self.runner, ran), sizes = shared.crews.parts, shared.crews.sizes
         self.rank = rank = ranks(shared.report, shared.score)
         squares = rank * rank
@@ -145,6 +146,10 @@ class WithinTasks:
 
     def of_runner(self, by_part: Floats) -> Floats:
         return sum_by(self.runner, by_part, len(self._is_named)) * 1.0
+
+    @cached_property
+    def _across(self) -> Floats:
+        return self._find_across()
 
     @cached_property
     def _third(self) -> Floats:
@@ -279,11 +284,12 @@ class WithinTasks:
             found: Mask = (sums + 1e-6 >= LEAST_SUM) & (np.square(sums + 1e-6) > limit * variance)
             return found
 
-        without = may_pass(
-            np.abs(picked(sums, self.runner) - self._sums), picked(variance, self.runner) - self.variances
-        )
         found = may_pass(np.abs(sums) + 2, variance - 1)
-        found[self.runner.compress(without)] = True
+        largest = np.abs(self._sums).max(initial=0), self.variances.max(initial=0)
+        if count(is_near := may_pass(np.abs(sums) + largest[0], variance - largest[1]) & ~found):
+            runner = self.runner[at := picked(is_near, self.runner).nonzero()[0]]
+            without = may_pass(np.abs(sums[runner] - self._sums[at]), variance[runner] - self.variances[at])
+            found[runner[without]] = True
         return found
 
     def against_the_rest(self, suspects: Floats) -> tuple[Floats, Floats]:

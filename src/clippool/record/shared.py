@@ -73,7 +73,7 @@ class SharedReports:
         def test_on(chosen: Mask) -> WithinTasks:
             shared = self._shared.only(chosen)
             losses = Losses.of(shared, owner, self._lost, n, len(keys))._replace(preempted=self._preempted)
-            return WithinTasks(shared, keys != 0, across, losses)
+            return WithinTasks(shared, keys != 0, lambda: across, losses)
 
         # Suspects are measured against all, and the others only against each other.
         of_all = of_sound = test_on(is_own)

@@ -264,12 +264,13 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
             )
     count, failed = len(ended), failed_before(entry, note) or entry.failed
     shares = [count / spec.shards - share for share in lost]
+    done = counted if spec.task else ended  # a task's shard with no score at all has failed
     progress = Progress(
         coverage=len(counted) / spec.shards,
         counted=counted,
         missing=counted.complement(spec.shards),
         map_ended=note.map_ended,
-        failures=[untimed(failure) for failure in note.failures if failure.shard not in ended],
+        failures=[untimed(failure) for failure in note.failures if failure.shard not in done],
         slow_workers=fleet.slow_workers,
         workers=fleet.workers,
         rollout_coverage=shares[first],

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from clippool.model.note import Note
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
+from clippool.protocol.job.drawn_notes import with_failures_so_far
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.messages import (
@@ -350,6 +351,8 @@ class Replica:
                 is_whole = look.detail == "reports" and look.shard is None and not look.rollouts
                 state.seen = to_bitmap(table.seen_or_drawn())
                 state.note = job.note(look.shard, with_checkpoints=is_whole)
+                if table.draws.count and not look.rollouts:
+                    state.note = with_failures_so_far(state.note, table.draws, table.layout, look.shard)
                 state.job_error = job.job_errors.describe()
             if look.rollouts:
                 first, end = look.rollouts

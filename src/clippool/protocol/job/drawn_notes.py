@@ -12,12 +12,16 @@ from clippool.model.causes import Cause
 from clippool.model.draws import Draws, Runner, Stage
 from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
+from clippool.model.rollouts import Layout
+from clippool.model.spans import Ints
 from clippool.protocol.job.notes import Notes
 from clippool.protocol.job.redo_history import voided_losses
 from clippool.protocol.reports.drawn import texts_of
+from clippool.protocol.reports.draws.table import DrawTable
 from clippool.protocol.reports.reruns import Failed, FailedShards
 from clippool.protocol.reports.values import Entry, RedoDecision
 
+MAX_SHOWN_FAILURES = 1_000  # while a job runs, since each read finds them anew
 _OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
 
 
@@ -50,17 +54,35 @@ def with_unread_losses(failed: Failed, entry: Entry, redos: Sequence[RedoDecisio
     return shards.packed
 
 
-def failures_in(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> list[Failure]:
-    """For each shard that is lacking, a failure of its last rollout that has any and no score."""
-    if not are_lacking.any():
-        return []
+def with_failures_so_far(note: Note, table: DrawTable, layout: Layout, shard: int | None) -> Note:
+    """For a reader of an open job, who leaves out those of the shards that count."""
+    numbers, every_shard = table.unscored(), np.ones(layout.shards, bool)
+    if shard is not None:
+        numbers = numbers[numbers // layout.per_shard == shard]
+    bare = table.shown(numbers, with_text=False)
+    if not len(at := _failed_places(bare, layout.per_shard, every_shard)[:MAX_SHOWN_FAILURES]):
+        return note
+    failed = table.shown(bare.array["rollout"][at].astype(np.intp))
+    return replace(note, failures=[*note.failures, *failures_in(failed, layout.per_shard, every_shard)])
+
+
+def _failed_places(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> Ints:
     rows = draws.array
-    at = ((rows["stage"] == int(Stage.LOST)) & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
-    if not len(at := at[are_lacking[rows["rollout"][at] // per_shard]]):
-        return []
+    at: Ints = ((rows["stage"] == int(Stage.LOST)) & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
+    at = at[are_lacking[rows["rollout"][at] // per_shard]]
+    if not len(at):
+        return np.zeros(0, np.intp)
     has_score = (rows["stage"] == int(Stage.SCORED)) & ~np.isnan(draws.score_matrix).all(axis=1)
     at = at[~np.isin(rows["rollout"][at], rows["rollout"][has_score])]
-    at = at[np.diff(rows["rollout"][at].astype(np.intp) // per_shard, append=-1) != 0]
+    last: Ints = at[np.diff(rows["rollout"][at].astype(np.intp) // per_shard, append=-1) != 0]
+    return last
+
+
+def failures_in(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> list[Failure]:
+    """For each shard that is lacking, a failure of its last rollout that has any and no score."""
+    if not (are_lacking.any() and len(at := _failed_places(draws, per_shard, are_lacking))):
+        return []
+    rows = draws.array
     columns = (rows[field][at].tolist() for field in ("rollout", "cause", "runner", "draw"))
     return [
         Failure(

@@ -227,6 +227,14 @@ class DrawTable:
             self._completion = as_of, Completion(is_complete, short, scores)
         return self._completion[1]
 
+    def unscored(self) -> Numbers:
+        """The rollouts that may have lost a draw, and have no score that counts."""
+        marks, (is_complete, short, scores) = self._marks(), self.completion()
+        lacks_score = ~is_complete
+        lacks_score[short[np.isnan(scores).all(axis=1)]] = True
+        numbers: Numbers = (lacks_score & ((marks == int(Stage.LOST)) | (marks >= HAS_LATER))).nonzero()[0]
+        return numbers
+
     def bare(self) -> Draws:
         """All its rows, with no text."""
         return self.take(np.arange(self.rollouts if self.count else 0), with_text=False)
