@@ -107,7 +107,7 @@ def test_small_files_that_are_alike_are_copies_only_if_their_rows_show_it(read):
     "files",
     [
         [[{"score": at % 2} for at in range(100)], [{"score": int(at < 20)} for at in range(30)]],
-        [one_run(0) + one_run(10), one_run(5)],
+        [one_run(4) + one_run(6), one_run(5)],
         [[{"task_id": at // 3, "score": at % 3 // 2, "time_limit": 600}] for at in range(12)],
     ],
     ids=["no ids", "a further run", "a file for each trial"],

@@ -24,6 +24,7 @@ from clippool.formats.readers import (
     tau2,
     totals,
 )
+from clippool.formats.readers.settings import check_one_checkpoint
 from clippool.formats.readers.sources import Source, Torn, naming, short_names
 from clippool.formats.rules import Rules
 from clippool.formats.table import PLAIN, Table
@@ -126,6 +127,8 @@ def _read(kind: str, contents: dict[Source, Any], rules: Rules, notes: list[str]
     rules = replace(
         rules, filter_name=rules.filter_name or stored.filter, shard_by=keys["shard"], group_by=keys["group"]
     )
+    if not (rules.one_model or stored.format):
+        check_one_checkpoint(by_name)
     table = inspect_log.read(by_name, rules) if kind == inspect_log.FORMAT else lm_eval.read(by_name, rules)
     table.declared = msgspec.structs.replace(table.declared, filter=rules.filter_name, keys=rules.named)
     return table

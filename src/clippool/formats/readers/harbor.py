@@ -93,9 +93,10 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
             }
         rows[name].append(one)
     notes = []
-    if (unseen := sum(job["n_total_trials"] for _, job in jobs) - len(seen)) > 0 and trials:
+    shortfalls = _shortfalls([one for _, one in trials], [job for _, job in jobs])
+    if (unseen := sum(count for _, count in shortfalls)) and trials:
         notes.append(f"{unseen:,} of the job's trials have not started, or their folders are not here")
-        lacking = _not_started([one for _, one in trials], [job for _, job in jobs], rules)
+        lacking = _not_started(shortfalls, rules)
         rows[trials[-1][0]] += [
             one | {"trial_name": f"(not started {at + 1})"} for at, one in enumerate(lacking)
         ]
@@ -198,23 +199,38 @@ def _listed_in(job: Record) -> Iterator[Record]:
             yield who | {"trial_name": trial, "verifier_result": {"rewards": own}, "exception_info": error}
 
 
-def _not_started(trials: list[Record], jobs: list[Record], rules: Rules) -> list[Record]:
-    """Unscored trials for those that the jobs planned: each job's apart, if the trials name theirs."""
+def _shortfalls(trials: list[Record], jobs: list[Record]) -> list[tuple[list[Record], int]]:
+    """Each job's trials, and how many more it planned. Jobs whose trials do not name them count as one."""
+    ids = [job.get("id") for job in jobs]
+    if all(ids):  # so trials that name another job are of one whose summary is not here
+        trials = [one for one in trials if one.get("run") in (None, *ids)] or trials
     parts = [
         ([one for one in trials if one.get("run") == job.get("id")], job["n_total_trials"]) for job in jobs
     ]
     if sum(len(own) for own, _ in parts) != len(trials) or not all(own for own, _ in parts):
         parts = [(trials, sum(planned for _, planned in parts))]
-    return [one for own, planned in parts for one in _lacking(own, max(planned - len(own), 0), rules)]
+    return [(own, max(planned - len(own), 0)) for own, planned in parts]
 
 
-def _lacking(trials: list[Record], count: int, rules: Rules) -> list[Record]:
+def _not_started(shortfalls: list[tuple[list[Record], int]], rules: Rules) -> list[Record]:
+    """Unscored trials for those that the jobs lack. Jobs with no task in common lack other tasks, too."""
+    lacking: list[Record] = []
+    first_new: dict[str, int] = {}  # by task: the number from which its job's unknown tasks count
+    for trials, count in filter(all, shortfalls):
+        tasks = [one["task_name"] for one in trials]
+        first = next((first_new[task] for task in tasks if task in first_new), len(lacking))
+        first_new |= dict.fromkeys(tasks, first)
+        lacking += _lacking(trials, count, first, rules)
+    return lacking
+
+
+def _lacking(trials: list[Record], count: int, first_new: int, rules: Rules) -> list[Record]:
     """Each agent and model runs each task equally often, so the rest of the `count` are of new tasks."""
     ran = Counter(
         ((one["task_name"], one.get("source")), (one.get("agent"), one.get("model"))) for one in trials
     )
     tasks, arms = (list(dict.fromkeys(own)) for own in zip(*ran, strict=True))
-    new = range(0 if rules.planned_shards else count)
+    new = () if rules.planned_shards else range(first_new, first_new + count)
     each, source = max(ran.values()), tasks[-1][1]
     lacking = (
         dict(zip(("task_name", "source", "agent", "model"), (*task, *arm), strict=True))

@@ -72,9 +72,10 @@ def load(records: Documents, source: Source) -> Task:
 
 def _check_all_there(tasks: dict[str, Task], metric: str, rules: Rules, notes: list[str]) -> None:
     """The harness writes its results first, so one that is killed leaves some tasks with no samples file."""
-    given = {task.name for task in tasks.values()}
     for task in {task.time: task for task in tasks.values() if task.totals}.values():
         totals = task.totals or {}
+        # Where every run counts, one run's samples do not stand in for another's.
+        given = {one.name for one in tasks.values() if rules.repeats != "rollouts" or one.time == task.time}
         groups = {name for name, parts in (totals.get("group_subtasks") or {}).items() if parts}
         groups.update(totals.get("groups") or ())
         if absent := [name for name in totals["results"] if name not in given | groups]:
@@ -257,6 +258,8 @@ def _documents(
         raise Invalid(
             f"it is partial: {partial}. To pool what is there, give the planned number with --shards"
         )
+    if partial:
+        notes.append(f"{file} is partial: {partial}")
     figures = {} if partial else task.figures
     for metric in dict.fromkeys(name for one in documents for name in _metrics(one.sample)):
         having = [one for one in documents if metric in one.sample]

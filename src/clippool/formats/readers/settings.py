@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections.abc import Iterable
 from typing import Any
 
 from clippool.formats.rules import Rules
@@ -16,6 +17,7 @@ _OPERATIONAL = re.compile(
 _OF_VOCABULARY = re.compile(
     r"(.*_)?([be]os|eot|pad|unk|sep|mask|stop|start|end|prefix|think|answer|max)_token"
 )
+_CHECKPOINT = re.compile(r"(?<![a-z])(?:check_?point|ckpt|(?:global_?)?step)[-_=]?\d+", re.IGNORECASE)
 
 
 def telling(settings: dict[str, Any]) -> dict[str, str]:
@@ -44,4 +46,22 @@ def check_one_model(what: str, models: list[tuple[str, dict[str, Any]]], rules: 
         raise Invalid(
             f"the {what} may be of several models: their {shown(keys[0])} is {listed(values)}. "
             f"{advice}, or pass --one-model if that changes no answer"
+        )
+
+
+def checkpoint_in(path: str) -> str:
+    """The checkpoint of a training run that a file or its folder is named for, or "".
+
+    >>> checkpoint_in("run/global_step_50/scores.csv"), checkpoint_in("twostep1.csv")
+    ('global_step_50', '')
+    """
+    return "/".join(_CHECKPOINT.findall(path))
+
+
+def check_one_checkpoint(paths: Iterable[str]) -> None:
+    """A server often gives every checkpoint one name, so only the files' own names may tell them apart."""
+    if len(found := dict.fromkeys(filter(None, map(checkpoint_in, paths)))) > 1:
+        raise Invalid(
+            f"the files are named for several checkpoints: {listed(found)}. Give one's files at a time, "
+            "or pass --one-model if they are of one model"
         )

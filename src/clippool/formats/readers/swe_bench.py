@@ -63,7 +63,8 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     reports = [(name, one) for name, documents in files.items() for one in documents.items()]
     reports.sort(key=lambda pair: _is_instances(pair[1]))
     rows: dict[str, list[Record]] = {name: [] for name in files}
-    runs, first_file, in_runs, planned = dict[str, str](), dict[str, str](), Record(), dict[str, str]()
+    runs, first_file, in_runs = dict[str, str](), dict[str, str](), Record()
+    unpredicted: list[tuple[str, str]] = []  # a file, and an id
     may_repeat = rules.repeats or FILE in (*rules.named.values(), *dict(rules.where)) or rules.stored.files
     if len(models := dict.fromkeys(filter(None, map(_model_of, files)))) > 1 and not (
         may_repeat or rules.one_model
@@ -91,25 +92,37 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
                 repo = "all" if is_list else id.rpartition("-")[0]
                 rows[name].append({"instance_id": id, "repo": repo, "resolved": score})
         in_runs.update(outcomes if is_run else ())
-        planned |= dict.fromkeys(report.get("incomplete_ids") or () if is_run else (), name)
+        unpredicted += [(name, id) for id in (is_run and report.get("incomplete_ids")) or ()]
     if all(_is_instances(one) and _may_lack_failures(one) for _, one in reports) and not rules.planned_shards:
         raise Invalid(
             f"only {len(first_file):,} instances' reports are here, and SWE-bench writes none for an empty "
             "patch, a patch that does not apply, or a time-out. Add the run's report, or give the number of "
             "instances with --shards"
         )
-    if absent := [id for id in planned if id not in first_file]:
+    if absent := _absent(unpredicted, rows, rules):
         resolved = sum(one["resolved"] == 1 for one in chain.from_iterable(rows.values()))
         notes.append(
             f"{len(absent):,} of the instances have no prediction. The leaderboard would count them as "
             f"unresolved, which gives {resolved / (sum(map(len, rows.values())) + len(absent)):.4g}"
         )
-    for id in absent:
-        rows[planned[id]].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": None})
+    for name, id in absent:
+        rows[name].append({"instance_id": id, "repo": id.rpartition("-")[0], "resolved": None})
     plan = Plan(
         format=FORMAT, columns={"task": ("instance_id",)}, metrics={"resolved": {"score": ("resolved",)}}
     )
     return replace(harness_table(rows, plan, rules, "instance {instance_id}"), notes=notes, is_whole=True)
+
+
+def _absent(
+    unpredicted: list[tuple[str, str]], rows: dict[str, list[Record]], rules: Rules
+) -> list[tuple[str, str]]:
+    """Reports that share no instance are parts of one run, and fill each other's gaps. Runs do not."""
+    ids = {name: {one["instance_id"] for one in own} for name, own in rows.items()}
+    every = set[str]().union(*ids.values())
+    are_runs = rules.repeats == "rollouts" and sum(map(len, ids.values())) > len(every)
+    if are_runs or rules.repeats == "apart" or FILE in (*rules.named.values(), *dict(rules.where)):
+        return [(name, id) for name, id in unpredicted if id not in ids[name]]
+    return list({id: (name, id) for name, id in unpredicted if id not in every}.values())
 
 
 def _lists_in(report: Record) -> dict[str, list[str]]:

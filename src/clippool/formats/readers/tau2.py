@@ -45,10 +45,15 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
         if not _is_run(one):
             loose.setdefault(Path(name).absolute().parent.parent, []).append((name, one))
     rows: dict[str, list[Record]] = {}
-    for name, run in records:
-        if _is_run(run):
-            beside = [one for _, one in loose.pop(Path(name).absolute().parent, ())]
-            rows.setdefault(name, []).extend(_rows_of(run, beside))
+    runs = [(name, one) for name, one in records if _is_run(one)]
+    # Of several runs in one folder, the loose simulations are of the one that holds none itself.
+    owners: dict[Path, Record] = {}
+    for name, run in sorted(runs, key=lambda pair: bool(pair[1].get("simulations"))):
+        owners.setdefault(Path(name).absolute().parent, run)
+    for name, run in runs:
+        folder = Path(name).absolute().parent
+        beside = [one for _, one in loose.pop(folder, ())] if owners[folder] is run else []
+        rows.setdefault(name, []).extend(_rows_of(run, beside))
     for name, one in (pair for own in loose.values() for pair in own):
         rows.setdefault(name, []).append(_scored(one))
     domains = {one.get("domain") for own in rows.values() for one in own}

@@ -14,7 +14,9 @@ from clippool.formats.cells.headings import LOOSE_IDS, SUBJECT, TASK_WORDS, has_
 from clippool.formats.cells.selection import look_of, names_in
 from clippool.formats.plan import Headings
 from clippool.formats.readers import promptfoo
+from clippool.formats.readers.settings import check_one_checkpoint
 from clippool.formats.rules import Rules
+from clippool.formats.running import passes
 from clippool.formats.running.rollouts import Rollouts
 from clippool.formats.table import (
     FILE,
@@ -44,6 +46,10 @@ _SUITE = re.compile(
     r"(domain|dataset|bench(mark)?|subset|split|env(ironment)?|category|subject|language|repo|level|year"
     r"|task|suite|temperature|variant|condition)(name|id)?"
 )
+_STEP = re.compile(
+    r"((global|train(ing|er)?|checkpoint|ckpt|optimizer)(step|iter(ation)?|epoch)s?|ckpt)(name|id|path|no)?"
+)
+_MAY_BE_STEP = re.compile(r"step|iter(ation)?")  # or of an agent's loop, or a repeat's number
 _TASK = re.compile(
     "|".join([*TASK_WORDS, "test", "scenario", "challenge", "puzzle", "query", "input", "doc"])
 )
@@ -52,10 +58,8 @@ _SETTINGS = ("metadata", "meta", "config", "info")  # objects in which a row may
 _MAX_ARMS = 100
 _MAX_USUAL_ROLLOUTS = 16
 _MIN_SPLIT_TASKS = 3
-_MIN_PASS_TASKS = 5  # fewer may just have run at one time
 _MIN_LATE_PASSES = 8  # chance puts so many tasks' only pass last in under 0.4% of files
 _MIN_DOUBLED_TASKS = 20  # fewer may score alike twice by chance
-_MOST = 0.9  # of tasks. The others may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
 OPTIONS = (
@@ -71,7 +75,16 @@ def check_plan(rollouts: Rollouts, rules: Rules) -> None:
         _check_one_subject(rollouts)
     if table.is_log or rules.stored.format == plan.format:
         return
+    if not plan.one_model:
+        _check_one_checkpoint(rollouts)
     _check_spellings(rollouts)
+    _check_rows(rollouts, rules)
+    if plan.has_scores and not plan.repeats and not plan.one_model and "run" not in rules.named:
+        _check_files_and_epochs_agree(rollouts, rules)
+
+
+def _check_rows(rollouts: Rollouts, rules: Rules) -> None:
+    plan = rollouts.plan
     if plan.format != PLAIN.format and not plan.repeats and rollouts.run.code.any():
         _check_runs_are_alike(rollouts)
     if plan.format != PLAIN.format or not plan.has_scores or rollouts.record is not None:
@@ -139,6 +152,67 @@ def _check_one_subject(rollouts: Rollouts) -> None:
                 raise Invalid(f"column {shown(headings[0])} has {_how_to_part(rollouts, headings[0], found)}")
 
 
+def _check_one_checkpoint(rollouts: Rollouts) -> None:
+    """Refuse the steps of a training run, by a column or the files' names, unless each is a group."""
+    table, group = rollouts.table, rollouts.group.code
+
+    def are_mixed(code: Ints) -> bool:
+        return distinct(group, code) > distinct(group)
+
+    for headings in _unread(rollouts):
+        word = plain(headings[0].rpartition(".")[2])
+        if _STEP.fullmatch(word) or _MAY_BE_STEP.fullmatch(word):
+            labels = names_in(table, headings)
+            rows, found = np.flatnonzero(labels.where(bool)), list(filter(None, labels.texts))
+            is_mixed = distinct(group[rows], labels.code[rows]) > distinct(group[rows])
+            if is_mixed and (_STEP.fullmatch(word) or _are_steps(rollouts, word, labels)):
+                raise Invalid(
+                    f"column {shown(headings[0])} may name the checkpoints of a training run: "
+                    f"{_how_to_part(rollouts, headings[0], found)}; --one-model pools them as one"
+                )
+    if len(table.files) > 1 and are_mixed((files := table.labels((FILE,))).code):
+        check_one_checkpoint(files.texts)
+
+
+def _are_steps(rollouts: Rollouts, word: str, labels: Labels) -> bool:
+    """Whether each value has a block of several tasks, or each task all values. An agent's vary freely."""
+    kinds, shard = len(labels.texts), rollouts.shard
+    counts = ({str(at + first) for at in range(kinds)} for first in (0, 1))
+    is_crossed = distinct(shard, labels.code) >= passes.MOST * kinds * distinct(shard)
+    if is_crossed and word != "step" and set(labels.texts) in counts:
+        return False
+    is_in_blocks = bool(np.count_nonzero(np.diff(labels.code)) < kinds)
+    has_several_tasks = distinct(shard, labels.code) >= _MIN_SPLIT_TASKS * kinds
+    return has_several_tasks and (is_in_blocks or (is_crossed and passes.are_even(shard, labels.code)))
+
+
+def _check_files_and_epochs_agree(rollouts: Rollouts, rules: Rules) -> None:
+    """A file for each checkpoint may have its rows in any order, and an `epoch` may be one of training."""
+    table, plan = rollouts.table, rollouts.plan
+    turns = [table.labels((FILE,)).code] if len(table.files) > 1 else []
+    if plan.format == PLAIN.format and "rollout" not in rules.named:
+        turns += [table.labels((one,)).code for one in plan.of("rollout") if plain(one) == "epoch"]
+    if not turns or plan.of("worker"):  # workers are compared with each other when they are pooled
+        return
+    rows = np.flatnonzero(rollouts.shard >= 0)
+    task = combined(rollouts.shard[rows], rollouts.task.code[rows], rollouts.attempt[rows])
+    if plan.of("rollout"):  # a repeated rollout counts once
+        once = np.sort(first_rows(combined(task, rollouts.run.code[rows], rollouts.rollout.code[rows])))
+        rows, task = rows[once], task[once]
+    for turn in turns:
+        if passes.are_even(task, turn[rows]):
+            _check_turns_agree(table, rows, task, turn[rows], rollouts.scores[rows, 0])
+
+
+def _check_turns_agree(table: Table, rows: Ints, task: Ints, turn: Ints, scores: Floats) -> None:
+    if found := passes.differ(task, turn, scores):
+        worst, best = (f"{one.mean:.3g} (starting at {table.place(rows[one.first_row])})" for one in found)
+        raise Invalid(
+            f"the passes over these tasks score from {worst} to {best}. That is too far apart for rollouts "
+            f"of one model, so they may be of several checkpoints. Give one at a time. {OPTIONS}"
+        )
+
+
 def _suggests(heading: str) -> tuple[bool, bool]:
     """Whether a heading suggests a task's text or id, and whether it suggests an id of any kind."""
     *before, last = words_in(heading.rpartition(".")[2]) or [""]
@@ -174,12 +248,12 @@ def _check_no_task_repeats(rollouts: Rollouts) -> None:
             labels = table.labels(headings)
             sizes = np.bincount(labels.code)
             usual = int(np.bincount(sizes).argmax())
-            is_even = (sizes == usual).mean() >= _MOST and (
+            is_even = (sizes == usual).mean() >= passes.MOST and (
                 is_id or distinct(labels.code, within) == len(table)
             )
             if (
                 usual > 1
-                and len(sizes) >= max(_MIN_SPLIT_TASKS, min(usual, _MIN_PASS_TASKS))
+                and len(sizes) >= max(_MIN_SPLIT_TASKS, min(usual, passes.MIN_TASKS))
                 and (is_task or is_even)
             ):
                 raise Invalid(
@@ -230,7 +304,7 @@ def _check_no_column_parts_tasks(rollouts: Rollouts, rows: Ints, task: Ints) -> 
         if len(texts) == len(rollouts.rollout.texts) == distinct(code, rollouts.rollout.code):
             continue  # it is another name for the epoch
         named = Labels(code, texts).where(bool)[rows]
-        if not is_suite and named.mean() < _MOST:
+        if not is_suite and named.mean() < passes.MOST:
             continue  # it is a remark on some rollouts, such as an error
         if count := _parted_tasks(task[named], code[rows][named], is_suite, is_place):
             found = list(filter(None, texts))
@@ -246,12 +320,12 @@ def _parted_tasks(task: Ints, value: Ints, is_suite: bool, is_place: bool) -> in
     owner, sizes = task[first_rows(pair)], np.bincount(pair)
     values, kinds, usual = np.bincount(owner), distinct(value), int(np.bincount(sizes, minlength=1).argmax())
     is_even = (values > 0) & (np.bincount(owner, sizes != usual) == 0)
-    split, most = int((values > 1).sum()), max(_MIN_SPLIT_TASKS, _MOST * len(values))
+    split, most = int((values > 1).sum()), max(_MIN_SPLIT_TASKS, passes.MOST * len(values))
     is_crossed = (is_even & (values == kinds)).sum() >= most
     is_in_blocks = np.count_nonzero(np.diff(value)) < min(kinds * usual, len(value) / _MIN_SPLIT_TASKS)
     # If suites each count from 0, the largest has every id.
     is_nested = np.bincount(value[first_rows(pair)]).max(initial=0) >= most and len(sizes) >= 2 * kinds
-    splits_evenly = is_even[values > 1].sum() >= _MOST * split
+    splits_evenly = is_even[values > 1].sum() >= passes.MOST * split
     is_regular = is_even.sum() >= most and split >= _MIN_SPLIT_TASKS and (is_in_blocks or is_nested)
     is_likely = is_suite and (is_in_blocks or splits_evenly)
     return split if is_crossed or is_likely or (is_regular and splits_evenly and not is_place) else 0
@@ -339,7 +413,7 @@ def _check_further_rollouts(rollouts: Rollouts, rows: Ints, key: Ints) -> None:
 
 
 def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) -> None:
-    """Refuse a last pass over the tasks that differs from the earlier ones by more than rollouts would.
+    """Refuse passes over the tasks that differ by more than rollouts would, above all the last from the rest.
 
     A pass has each task's rows together. Passes that agree give about the same mean however they are read.
     """
@@ -348,7 +422,7 @@ def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) 
     is_earlier = stretch < stretch[np.flatnonzero(np.diff(shard, append=tasks))][shard]
     comes_again = np.bincount(shard[is_earlier], minlength=tasks) > 0
     is_last = ~is_earlier & comes_again[shard]
-    if comes_again.sum() < min(tasks, _MIN_PASS_TASKS):
+    if comes_again.sum() < min(tasks, passes.MIN_TASKS):
         return
     if (last := int(order[is_last].min())) < order[is_earlier].max():
         return
@@ -371,6 +445,9 @@ def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) 
             f"{again} from {table.place(last)} on, and scores differ there by "
             f"{changes.mean():+.3g}, which is too much for further rollouts of one run. {OPTIONS}"
         )
+    turn = stretch - stretch[first_rows(shard)][shard]
+    if turn.max() > 1 and (np.diff(turn[np.argsort(order)]) >= 0).all():  # the last may be a middling one
+        _check_turns_agree(table, order, shard, turn, scores[order])
     if changes.any():
         table.notes.append(
             f"{again} from {table.place(last)} on, and those rows count as further rollouts; "
