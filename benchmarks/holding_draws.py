@@ -60,7 +60,7 @@ def write_of(replica: Replica, numbers: np.ndarray, stage: Stage | None, draw: i
     )
     heads["text_bytes"], runners = (
         each * size,
-        {key: FLEET[key] for key in np.unique(rows["runner"]).tolist()},
+        {key: FLEET[key].packed for key in np.unique(rows["runner"]).tolist()},
     )
     columns = (
         rows.tobytes(),

@@ -61,3 +61,6 @@ The price is one retelling for each lost message, which is about as large as one
 ## The writer
 
 The first design repeated a job's unsaved rows in every turn's batch. A disk that stalls for 1.5 s would then be sent the first turn's rows 75 times, and the fault would feed itself. So a job is in one batch at a time, and what waited goes in the next.
+
+A `Write` names the runner of each row. They went as structs at first. Packed once by the leader, and read only if new, they took the writer from 2.3 to 2.8 µs a rollout to 1.8 to 2.1, and three replicas' decoding and encoding from 0.8 to 1.0 to 0.3
+(three runs in one process: 1,000 jobs, 5,000 runners, and 1,600 rows a turn). Sending a runner only with its grant would fail on a replica that missed the grant.

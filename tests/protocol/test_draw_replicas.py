@@ -507,3 +507,13 @@ def test_no_result_rests_on_a_banned_workers_draw_though_only_one_replica_knows_
         cluster.write([A, B], is_over=True, generation=1)
         cluster.run([A, B])
         assert (cluster.result(A).convicted_workers, cluster.result(A).estimate) == (["liar"], 3.5 / 8)
+
+
+def test_a_write_with_an_unreadable_runner_changes_nothing():
+    cluster = Cluster.with_job()
+    write = write_of(cluster.map.version, Part(KEY, 1, [Row(0)], [], 1))
+    runners, write.runners = write.runners, dict.fromkeys(write.runners, b"\xc1")
+    assert [*take_write(cluster.replicas[A], write, 0).outcomes] == [MALFORMED]
+    assert not cluster.job(A).table.draws.count
+    write.runners = runners
+    assert [*take_write(cluster.replicas[A], write, 0).outcomes] == [TAKEN]

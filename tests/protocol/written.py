@@ -65,7 +65,7 @@ def write_of(version, *parts):
         heads.append((part.key, part.nonce, part.epoch, part.generation, *counts, part.metrics, part.is_over))
     columns = (b"".join(getattr(one, name) for one in sets) for name in ("rows", "scores", "text"))
     ages = np.array([age for part in parts for age in part.ages], AGE).tobytes()
-    runners = {key: runner for one in sets for key, runner in one.runners.items()}
+    runners = {key: runner.packed for one in sets for key, runner in one.runners.items()}
     return Write(version, np.array(heads, HEAD).tobytes(), *columns, ages, runners)
 
 

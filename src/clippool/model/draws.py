@@ -68,8 +68,16 @@ class Runner(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: str = ""  # of the task's code
 
     @property
+    def packed(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @property
     def key(self) -> int:
-        return int.from_bytes(hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=8).digest(), "little")
+        return int.from_bytes(hashlib.blake2b(self.packed, digest_size=8).digest(), "little")
+
+
+def packed_runners(runners: Mapping[int, Runner]) -> dict[int, bytes]:
+    return {key: runner.packed for key, runner in runners.items()}
 
 
 class Draws(msgspec.Struct, frozen=True, gc=False):

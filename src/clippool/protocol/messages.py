@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from clippool.model.draws import Draws, Runner
+from clippool.model.draws import Draws
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
 from clippool.model.provenance import Source
@@ -109,7 +109,7 @@ class Write(Message, tag=140):
     scores: bytes
     text: bytes
     ages: bytes  # as AGE. A draw may have several, of which the greatest holds
-    runners: dict[int, Runner]
+    runners: dict[int, bytes]  # each `packed`, since a replica has to read only those that are new to it
 
 
 class Written(Message, tag=141):

@@ -9,7 +9,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.changes import Loaded
-from clippool.model.draws import AGE, DRAW, Draws, Stage, draw_keys, job_token, merged, text_sizes
+from clippool.model.draws import (
+    AGE,
+    DRAW,
+    Draws,
+    Stage,
+    draw_keys,
+    job_token,
+    merged,
+    packed_runners,
+    text_sizes,
+)
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.protocol.draws.backlog import Flags
@@ -70,7 +80,7 @@ class Reading:
         key, nonce, count = key_of(self._entry.id), self._entry.nonce, len(draws.array)
         head = key, nonce, self._epoch, self.generation, count, len(draws.text), 0, self.metrics, False
         heads = np.array([head], HEAD).tobytes()
-        return Write(version, heads, draws.rows, draws.scores, draws.text, b"", dict(draws.runners))
+        return Write(version, heads, draws.rows, draws.scores, draws.text, b"", packed_runners(draws.runners))
 
     def loaded(self) -> Loaded:
         """Once the write-backs are saved."""

@@ -178,6 +178,11 @@ def _with_room(state: State, found: Found, outcomes: Outcomes, now: float) -> Fo
 
 def _place(state: State, write: Write, admitted: list[Found], outcomes: Outcomes, now: float) -> list[int]:
     """Merge those parts, and note the ones that fail. Returns the keys of the jobs that may now be due."""
+    try:
+        runners = state.runners.unpacked(write.runners)
+    except ValueError:
+        outcomes[:] = Outcome.MALFORMED
+        return []
     targets, woken = np.full(len(outcomes), None, object), list[int]()
     for found in admitted:
         targets[found.places] = found.tables.draw_gates.rows.take(found.gates["handle"])
@@ -186,7 +191,7 @@ def _place(state: State, write: Write, admitted: list[Found], outcomes: Outcomes
     outcomes[placings["status"] == MALFORMED] = Outcome.MALFORMED
     outcomes[placings["status"] == NO_MEMORY] = Outcome.RETRY
     if placings["has_changed"].any():
-        state.runners.add(write.runners)
+        state.runners.add(runners)
     for found in admitted:
         found = found.where(placings["status"].take(found.places) == PLACED)
         woken += _note_placed(state, found, placings.take(found.places), now)

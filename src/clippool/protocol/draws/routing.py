@@ -7,7 +7,7 @@ from itertools import chain, pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.draws import Ages, Runner, text_sizes
+from clippool.model.draws import Ages, text_sizes
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog
 from clippool.protocol.messages import Write
@@ -35,7 +35,7 @@ class Routes:
         return self._placements_of(keys).argsort(kind="stable")
 
     def split(
-        self, heads: NDArray[np.void], rows: Backlog, ages: Ages, runners: Mapping[int, Runner]
+        self, heads: NDArray[np.void], rows: Backlog, ages: Ages, runners: Mapping[int, bytes]
     ) -> tuple[dict[str, Write], dict[str, Ints], Ints]:
         """The writes, the places of each one's jobs, and each job's number of replicas.
 

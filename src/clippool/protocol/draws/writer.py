@@ -6,19 +6,21 @@ that has changed since. So a replica that takes a job's ages also has its scores
 """
 
 from dataclasses import dataclass, field
+from itertools import filterfalse
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.changes import Changes, Tokens
-from clippool.model.draws import AGE, Runner
+from clippool.model.draws import AGE
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog, Flags
 from clippool.protocol.draws.batches import HEAD, Outcome
 from clippool.protocol.draws.routing import Routes
 from clippool.protocol.messages import Write
 from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports.names import distinct
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, TAKEOVER_S
 
 MAX_BATCH_BYTES = 4 * 2**20  # of rows, unless one turn's changes have more
@@ -70,7 +72,7 @@ class Writer:
         self._handles: dict[int, int] = {}  # by token
         self._free = list(reversed(range(FIRST_JOBS)))
         self._index: tuple[Tokens, Ints] | None = None
-        self._backlog, self._runners = Backlog(), dict[int, Runner]()
+        self._backlog, self._runners = Backlog(), dict[int, bytes]()
         self._ages, self._aged = np.zeros(0, AGE), np.zeros(0, np.intp)
         self._number = self._serial = self._claims = 0
         self._routes: Routes | None = None
@@ -100,10 +102,10 @@ class Writer:
         rows["epoch"] = heads["epoch"].take(handles)
         if metrics.sum() != len(changes.scores):
             raise ValueError("each row must have one score for each of its job's metrics")
-        if not len(self._backlog.rows):
-            self._runners = {}
-        keys = np.unique(rows["runner"]).tolist()
-        self._runners.update(zip(keys, map(changes.runners.__getitem__, keys), strict=True))
+        if not len(self._backlog.rows) and len(self._runners) > 2 * len(changes.runners):
+            self._runners = {}  # most have gone
+        for key in filterfalse(self._runners.__contains__, distinct(rows["runner"]).tolist()):
+            self._runners[key] = changes.runners[key].packed
         numbers = np.full(len(rows), changes.number)
         self._backlog = self._backlog.plus(
             Backlog(rows, handles, metrics, numbers, changes.scores, changes.text)

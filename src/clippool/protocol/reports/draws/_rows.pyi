@@ -1,6 +1,4 @@
-from typing import final
-
-from clippool.model.draws import Runner
+from typing import Any, final
 
 BLOCK: int
 
@@ -23,7 +21,7 @@ class Rows:
         scores: bytes,
         text: bytes,
         ages: bytes,
-        runners: dict[int, Runner],
+        runners: dict[int, Any],
         causes: int,
         suspicions: int,
         /,
@@ -53,7 +51,7 @@ def place(
     scores: bytes,
     text: bytes,
     ages: bytes,
-    runners: dict[int, Runner],
+    runners: dict[int, Any],
     causes: int,
     suspicions: int,
     /,

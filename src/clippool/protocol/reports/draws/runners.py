@@ -1,13 +1,17 @@
 """The runners of all the draws that a replica holds. Jobs share them, since a fleet serves many."""
 
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import filterfalse
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.draws import Runner
 
 MIN_RUNNERS_TO_PRUNE = 50_000
+
+_unpack = msgspec.msgpack.Decoder(Runner).decode
 
 
 class Runners:
@@ -21,6 +25,11 @@ class Runners:
         self.by_key.update(runners)
         if self._kept is not None:
             self._kept.update(runners)
+
+    def unpacked(self, packed: Mapping[int, bytes]) -> dict[int, Runner]:
+        """Those of a `Write` that `add` needs. Raises `ValueError` if one is malformed."""
+        known = self.by_key if self._kept is None else self._kept
+        return {key: _unpack(packed[key]) for key in filterfalse(known.__contains__, packed)}
 
     def of(self, keys: NDArray[np.uint64]) -> dict[int, Runner]:
         listed = keys.tolist()
