@@ -160,6 +160,7 @@ class Packer:
         self._columns = [
             (self._declared.index(name), *(ranges[name] or _ANY_SCORE)) for name in sorted(ranges)
         ]
+        self.ranges = [(low, high) for _, low, high in self._columns]  # by sorted name
         self._pack = packed_rollout(len(ranges)).pack
 
     def pack(self, one: ReportedRollout, uri_tag: int = 0) -> bytes:
@@ -205,7 +206,7 @@ class Packer:
         if one.is_pending and (one.lost is None or one.scores is not None):
             raise Invalid("a rollout with no outcome yet must have a list of lost draws, and no scores")
         if one.lost:
-            _check_lost(one.lost)
+            check_lost(one.lost)
 
     def _in_order(self, scores: Score | tuple[float | None, ...]) -> tuple[float | None, ...]:
         """As from a shard function, extra metrics are dropped, and a plain number is the first metric."""
@@ -231,7 +232,7 @@ class Packer:
         return f"metric {metric!r}: {why}" if metric else why
 
 
-def _check_lost(lost: tuple[LostDraw, ...]) -> None:
+def check_lost(lost: tuple[LostDraw, ...]) -> None:
     if len(lost) > limits.MAX_LOST_DRAWS:
         raise Invalid(f"a rollout may have {limits.MAX_LOST_DRAWS:,} lost draws")
     for draw in lost:

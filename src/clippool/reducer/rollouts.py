@@ -12,6 +12,7 @@ from functools import lru_cache, partial
 from itertools import accumulate
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.model import limits
@@ -24,8 +25,10 @@ from clippool.model.rollouts import (
     Layout,
     Packer,
     ReportedRollout,
+    check_lost,
     why_no_single_rollouts,
 )
+from clippool.model.rows import Rows
 from clippool.model.spec import check_job_id, key_of
 from clippool.model.tokens import Caller, may_report, why_not_theirs
 from clippool.protocol.ingest.validation import NO_SUCH_JOB
@@ -38,12 +41,16 @@ from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, format_of, id_of, owner_of
 from clippool.reducer.looking import failed_in, look_at_rollouts, reports_in
+from clippool.reducer.outcome_columns import packed_columns
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve
 from clippool.reducer.wide import MAX_JOBS
+from clippool.wire.rollouts import outcome_layout
+from clippool.wire.stream import Records
 
+MIN_COLUMN_ROLLOUTS = 32  # fewer are quicker to pack one by one
 MAX_PACKERS = 30_000
 MAX_PAGE_DRAWS = 100_000  # lost ones, past which a page ends early
 PLANNED_FORMAT = 13  # an earlier release would take an empty pending list for a rollout's own
@@ -61,6 +68,41 @@ class _Target(NamedTuple):
     format: int
 
 
+class _Part(NamedTuple):
+    """Packed rollouts, of at most `MAX_JOBS` jobs."""
+
+    sources: list[Source]
+    rows: bytes
+    uris: bytes
+
+
+class _Saving:
+    """One call's rollouts on their way."""
+
+    def __init__(self, ingest: Ingest, assigned: bool) -> None:
+        self._ingest, self._assigned = ingest, assigned
+        self.refused, self._conflicting, self._waits = (
+            list[Refusal](),
+            list[int](),
+            list[asyncio.Future[None]](),
+        )
+
+    def submit(self, metrics: tuple[str, ...], indexes: Sequence[int], part: _Part) -> None:
+        def done(refused: list[Refusal], conflicting: list[int]) -> None:
+            self.refused += (Refusal(indexes[one.index], one.code, one.detail) for one in refused)
+            self._conflicting += map(indexes.__getitem__, conflicting)
+            resolve(wait)
+
+        self._waits.append(wait := asyncio.get_running_loop().create_future())
+        self._ingest.submit_rollouts(part.sources, part.rows, metrics, done, self._assigned, part.uris)
+
+    async def receipt(self, count: int) -> Receipt:
+        for wait in self._waits:
+            await wait
+        self.refused.sort(key=lambda one: one.index)
+        return Receipt(count - len(self.refused), self.refused, sorted(self._conflicting))
+
+
 class Rollouts:
     def __init__(self, jobs: Jobs, ingest: Ingest, quorum: Quorum, ports: Ports) -> None:
         self._jobs, self._ingest, self._quorum, self._offload = jobs, ingest, quorum, ports.offload
@@ -75,16 +117,7 @@ class Rollouts:
     ) -> Receipt:
         """Each is on a quorum, unless it is refused. With no `caller`, they are a scheduler's."""
         self._ingest.check_room()
-        refused, conflicting, waits = list[Refusal](), list[int](), list[asyncio.Future[None]]()
-        targets: dict[str, _Target | Why] = {}
-
-        def done(
-            indexes: Sequence[int], wait: asyncio.Future[None], some: list[Refusal], differ: list[int]
-        ) -> None:
-            refused.extend(Refusal(indexes[one.index], one.code, one.detail) for one in some)
-            conflicting.extend(map(indexes.__getitem__, differ))
-            resolve(wait)
-
+        saving, targets = _Saving(self._ingest, assigned), dict[str, _Target | Why]()
         for start in range(0, len(rollouts), MAX_JOBS):
             if start:
                 await asyncio.sleep(0)
@@ -92,17 +125,35 @@ class Rollouts:
             if assigned and (full := self._ingest.without_room):  # a worker could not leave its `uri` out
                 part = [replace(one, uri="") if key_of(one.job) in full else one for one in part]
             await self._add_targets(targets, sorted({one.job for one in part} - targets.keys()), caller)
-            for metrics, packed in _packed(part, start, targets, caller, refused).items():
+            for metrics, packed in _packed(part, start, targets, caller, saving.refused).items():
                 indexes, rows, sources, uris = zip(*packed, strict=True)
-                waits.append(asyncio.get_running_loop().create_future())
-                answer = partial(done, indexes, waits[-1])
-                self._ingest.submit_rollouts(
-                    list(sources), b"".join(rows), metrics, answer, assigned, b"".join(uris)
-                )
-        for wait in waits:
-            await wait
-        refused.sort(key=lambda one: one.index)
-        return Receipt(len(rollouts) - len(refused), refused, sorted(conflicting))
+                saving.submit(metrics, indexes, _Part(list(sources), b"".join(rows), b"".join(uris)))
+        return await saving.receipt(len(rollouts))
+
+    async def save_columns(self, message: Records, ids: list[str], caller: Caller) -> Receipt | None:
+        """As `save`, for an SDK's rollouts of these jobs. Unless all are plainly valid, it does nothing."""
+        outcomes = np.frombuffer(message.rows, outcome_layout(len(message.metrics) or 1))
+        if caller.grant or message.are_moved or len(outcomes) < MIN_COLUMN_ROLLOUTS:
+            return None
+        self._ingest.check_room()
+        targets, packers, parts = dict[str, _Target | Why](), dict[int, Packer](), dict[int, _Part]()
+        await self._add_targets(targets, ids, caller)
+        for job_id, target in targets.items():
+            if not isinstance(target, _Target) or target.metrics != message.metrics:
+                return None
+            packers[key_of(job_id)] = target.packer
+        told = [Provenance(by)] * len(outcomes) if isinstance(by := message.worker, str) else by
+        for start in range(0, len(outcomes), MAX_JOBS):
+            if start:
+                await asyncio.sleep(0)
+            own = slice(start, start + MAX_JOBS)
+            if not (part := _packed_at_once(outcomes[own], told[own], packers, caller)):
+                return None
+            parts[start] = part
+        saving = _Saving(self._ingest, False)
+        for start, part in parts.items():
+            saving.submit(message.metrics, range(start, start + MAX_JOBS), part)
+        return await saving.receipt(len(outcomes))
 
     async def _add_targets(
         self, targets: dict[str, _Target | Why], ids: list[str], caller: Caller | None
@@ -242,6 +293,26 @@ def _packed(
             else:
                 packed[target.metrics].append((index, row, source, uri))
     return packed
+
+
+def _packed_at_once(
+    outcomes: Rows, told: Sequence[Provenance], packers: dict[int, Packer], caller: Caller
+) -> _Part | None:
+    """As `_packed`, or None if that might refuse any. Only one that lost a draw gets a source of its own."""
+    uris, kinds = [one.uri.encode() for one in told], [(one.worker, one.lost is not None) for one in told]
+    shared = {kind: _shared_source(kind[0], None, caller.stamp, kind[1]) for kind in set(kinds)}
+    if max(len(worker) for worker, _ in shared) > limits.MAX_WORKER_CHARS:
+        return None
+    sources = list(map(shared.__getitem__, kinds))
+    for at in [at for at, one in enumerate(told) if one.lost]:
+        one = ReportedRollout("", 0, outcomes["rollout"].item(at), worker=told[at].worker, lost=told[at].lost)
+        try:
+            check_lost(one.lost or ())
+        except Invalid:
+            return None
+        sources[at] = without_losers(_source(one, caller))
+    rows = packed_columns(outcomes, uris, packers)
+    return _Part(sources, rows, b"".join(uris)) if rows else None
 
 
 def _source(one: ReportedRollout, caller: Caller | None) -> Source:

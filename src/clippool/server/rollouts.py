@@ -154,6 +154,8 @@ async def save_packed(reducer: Reducer, message: Rollouts, caller: Caller) -> Sa
                 whys[key] = job
             else:
                 ids[key], specs[key] = id_of(job), job.spec
+    if not whys and (receipt := await reducer.rollouts.save_columns(message, sorted(ids.values()), caller)):
+        return Saved(message.id, receipt.refused, receipt.conflicting)
     rollouts = await work_on(
         message.rows, partial(unpack, message, (dict.fromkeys(whys, "") | ids).__getitem__)
     )

@@ -23,6 +23,12 @@ def packed_outcome(metrics: int = 1) -> struct.Struct:
     return struct.Struct("<QIIIId" + "d" * metrics)
 
 
+def outcome_layout(metrics: int = 1) -> list[Any]:
+    """The same, as numpy takes a layout."""
+    counts = [(name, "<u4") for name in ("shard", "attempt", "generation", "rollout")]
+    return [("job", "<u8"), *counts, ("seconds", "<f8"), ("scores", "<f8", (metrics,))]
+
+
 def unpack(message: Records, id_of: Callable[[int], str]) -> list[ReportedRollout]:
     """The rollouts of a `Rollouts` message. `id_of` gives a job's id from its key."""
     names, worker, found = message.metrics, message.worker, []

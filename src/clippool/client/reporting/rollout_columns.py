@@ -12,7 +12,7 @@ from clippool.client.reporting.draws import in_seconds, rollouts_provenance
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.scores import is_score
-from clippool.wire.rollouts import ABSENT
+from clippool.wire.rollouts import ABSENT, outcome_layout
 
 
 def score_columns(scores: Any) -> dict[Any, Any]:
@@ -56,8 +56,7 @@ def pack_rollouts(
     ids: tuple[Any, ...], rollouts: Any, scores: list[Any], seconds: Any, uris: Any, lost: Any, source: Source
 ) -> dict[Source, bytes]:
     """The records by source. `ids` has the arguments of `with_ids`, and `scores` each metric's column."""
-    counts = [(name, "<u4") for name in ("shard", "attempt", "generation", "rollout")]
-    layout = np.dtype([("job", "<u8"), *counts, ("seconds", "<f8"), ("scores", "<f8", (len(scores),))])
+    layout = np.dtype(outcome_layout(len(scores)))
     (key, shards, *more), indexes = ids, ids_in("rollouts", rollouts, limits.MAX_UNSCORED)
     rows = with_ids(layout, key, np.full(indexes.size, shards) if np.isscalar(shards) else shards, *more)
     fill(rows["rollout"], "rollouts", indexes)

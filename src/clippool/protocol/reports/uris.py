@@ -130,10 +130,9 @@ class Uris:
     ) -> tuple[int, int]:
         """In a frame, `first` is the row and the byte at which one job's begin. Gives those of the next."""
         at, start = first or (0, 0)
-        at, start, others = keep(self._text, self._index, rows, row_bytes, text, at, start, bool(first))
-        if others and self._index is _NO_INDEX and self._cells:
+        if text and self._index is _NO_INDEX:  # its pages take no memory until they are written
             self._index = np.zeros((self._cells, 2), np.uint64)
-            return self.add(rows, row_bytes, text, first)
+        at, start, others = keep(self._text, self._index, rows, row_bytes, text, at, start, bool(first))
         for cell, tag, begin in others:
             if (cell, tag) not in self._rivals:
                 self._rivals[cell, tag] = len(self._text)
