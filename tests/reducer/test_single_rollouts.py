@@ -255,7 +255,7 @@ async def test_explaining_a_closed_jobs_shard_folds_no_other(world):
     team = await Team(world).submit()
     await team.send(pairs())
     await team.result()
-    with patch.object(fold, "_summaries", wraps=fold._summaries) as summaries:
+    with patch.object(fold, "summaries", wraps=fold.summaries) as summaries:
         report = (await team.ask(lambda reducer: reducer.reading.explain("job", 3))).report
     assert (report.shard, report.estimate) == (3, summarize(score(*at) for at in pairs([3]))[0])
     assert [len(call.args[0]) for call in summaries.call_args_list] == [1]
