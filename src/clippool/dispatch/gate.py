@@ -22,7 +22,6 @@ from clippool.model.errors import ClippoolError, Malformed
 from clippool.reducer.ingest import Reporters
 from clippool.wire.fleet import FRAME, Hello
 
-MAX_GATHERED_BYTES = 4 * 2**20  # more than this does not wait for the turn's end
 MAX_HELD_FRAMES = 4  # of a worker whose token is being checked. Later ones are dropped
 
 _HELLO_BYTES = [name for name, _ in FRAME.fields].index("hello_bytes")
@@ -67,7 +66,6 @@ class Gate:
         self._numbers = itertools.count(number << GATE_SHIFT)
         self._links: dict[int, Link] = {}
         self._gathered: dict[str, Frames] = {}  # by task
-        self._gathered_bytes = 0
         self._gaps_s: dict[str, float] = {}  # between the turns of each task's leader
         self._is_turning = False
 
@@ -118,12 +116,13 @@ class Gate:
             gathered.hellos[len(gathered.links)] = hello
         gathered.links.append(link.number)
         gathered.frames.append(frame)
-        self._gathered_bytes += len(frame)
+        gathered.size_bytes += len(frame)
         if not self._is_turning:
             self._is_turning = True
             self._loop.call_soon(self._end_turn)
-        if self._gathered_bytes > MAX_GATHERED_BYTES:
-            self._send()
+        if gathered.is_full:
+            self._send(gathered)
+            self._gathered[link.task] = Frames(link.task, [], [], {})
 
     def _turn(self) -> None:
         self.sockets.read()
@@ -137,13 +136,13 @@ class Gate:
         self.sockets.pause()
         gap_s = min((self._gaps_s.get(task, TURN_S) for task in self._gathered), default=TURN_S)
         self._loop.call_later(turns.wait_s(self._port.wall_s(), 0, gap_s), self._turn)
-        self._send()
+        gathered, self._gathered = self._gathered, {}
+        for frames in gathered.values():
+            self._send(frames)
 
-    def _send(self) -> None:
-        gathered, self._gathered, self._gathered_bytes = self._gathered, {}, 0
-        for task, frames in gathered.items():
-            if leader := self._places.owner_of(task):
-                self._port.send(leader, relayed.encode(frames))
+    def _send(self, frames: Frames) -> None:
+        if frames.links and (leader := self._places.owner_of(frames.task)):
+            self._port.send(leader, relayed.encode(frames))
 
     def on_answers(self, answers: Answers) -> None:
         for number, answer in answers.answers:

@@ -6,7 +6,7 @@ and only let the cell see time pass.
 
 import asyncio
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -27,7 +27,7 @@ from clippool.wire.fleet import Hello
 
 QUIET_TURN_S, IDLE_TURN_S = 0.1, 1.0  # with no news: while it has jobs, and while it has none
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
-MAX_INBOX_BYTES = 256 * 2**20  # of one turn. Further frames are dropped
+MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
 
 class Leader:
@@ -41,7 +41,7 @@ class Leader:
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
         self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change)
         self.heard_at = port.now()
-        self._inbox, self._inbox_bytes = Frames(task, [], [], {}), 0
+        self._inbox, self._inbox_bytes = deque[Frames](), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
@@ -57,16 +57,12 @@ class Leader:
             self._timer.cancel()
 
     def hear(self, gate: str, frames: Frames) -> None:
-        self.heard_at, inbox = self._port.now(), self._inbox
-        if self._inbox_bytes > MAX_INBOX_BYTES:
-            return
-        self._gates[frames.links[0] >> GATE_SHIFT] = gate
-        for at, hello in frames.hellos.items():
-            inbox.hellos[len(inbox.links) + at] = hello
-        inbox.links += frames.links
-        inbox.frames += frames.frames
-        self._inbox_bytes += sum(map(len, frames.frames))
-        self._turn_soon()
+        self.heard_at = self._port.now()
+        if self._inbox_bytes < MAX_INBOX_BYTES:
+            self._gates[frames.links[0] >> GATE_SHIFT] = gate
+            self._inbox.append(frames)
+            self._inbox_bytes += frames.size_bytes
+            self._turn_soon()
 
     def set_verdicts(self, verdicts: Sequence[Verdict]) -> None:
         self._change(partial(self.cell.set_verdicts, verdicts))
@@ -102,8 +98,11 @@ class Leader:
     def _turn(self, now: float) -> None:
         self._turned_at, self._has_news, busy_s = now, False, self._busy_s()
         self._turn_in(QUIET_TURN_S if self.jobs else IDLE_TURN_S)
-        if self._inbox.links:
+        if self._inbox:
             self.cell.hear(*self._take_inbox(), now)
+        if self._inbox:
+            self._has_news = True
+            self._turn_in(0)
         if changes := self.cell.turn(now):
             self._store.write(changes)
         self._answer(now)
@@ -111,7 +110,10 @@ class Leader:
         self._pace.note(self._busy_s() - busy_s)
 
     def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:
-        inbox, self._inbox, self._inbox_bytes = self._inbox, Frames(self._task, [], [], {}), 0
+        inbox = self._inbox.popleft()
+        while self._inbox and not inbox.is_full:
+            inbox.extend(self._inbox.popleft())
+        self._inbox_bytes -= inbox.size_bytes
         sizes = np.fromiter(map(len, inbox.frames), np.intp, len(inbox.frames))
         return Messages(np.array(inbox.links, np.uint64), sizes, b"".join(inbox.frames)), inbox.hellos
 

@@ -5,6 +5,9 @@ import msgspec
 from clippool.cell.interface import TURN_S
 from clippool.wire.fleet import Hello
 
+# A message ends once it has so many, and so does a leader's turn. A longer one could pass for its death.
+MAX_FRAMES, MAX_HELLOS, MAX_BYTES = 5_000, 500, 4 * 2**20
+
 
 class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
     """One turn's frames, from a gate to their task's leader."""
@@ -13,6 +16,18 @@ class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
     links: list[int]
     frames: list[bytes]
     hellos: dict[int, Hello]  # by place in `frames`
+    size_bytes: int = 0  # of `frames`
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.links) >= MAX_FRAMES or len(self.hellos) >= MAX_HELLOS or self.size_bytes >= MAX_BYTES
+
+    def extend(self, later: "Frames") -> None:
+        for at, hello in later.hellos.items():
+            self.hellos[len(self.links) + at] = hello
+        self.links += later.links
+        self.frames += later.frames
+        self.size_bytes += later.size_bytes
 
 
 class Answers(msgspec.Struct, array_like=True, tag=2, gc=False):

@@ -41,6 +41,7 @@ LISTINGS_AT_ONCE = 32
 MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 PATIENCE_LAGS = 10  # a silent reducer keeps its jobs for longer, by so many times its event loop's lag
 LEADS_SILENT_S, MAX_LEADS_SILENT_S = 1.0, 5.0  # a silent reducer keeps its cells so long
+LEADS_LAGS = 4
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
@@ -127,7 +128,7 @@ class ScheduledJobs:
         if not (name in peers.heartbeats and peers.heartbeats[name].run_id):
             return False
         if self.places.in_cells:  # one whose connection has closed is replaced at once
-            patience_s = min(LEADS_SILENT_S + PATIENCE_LAGS * peers.lag_s(name), MAX_LEADS_SILENT_S)
+            patience_s = min(LEADS_SILENT_S + LEADS_LAGS * peers.lag_s(name), MAX_LEADS_SILENT_S)
             return peers.is_live(name) or (
                 name in self.places.reducers and peers.may_be_stalled(name, patience_s)
             )

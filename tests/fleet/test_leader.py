@@ -1,0 +1,107 @@
+"""How a leader drives its cell, which here only echoes."""
+
+import asyncio
+import time
+from collections import defaultdict
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+
+from clippool.cell.interface import GATE_SHIFT, TURN_S, Messages
+from clippool.dispatch import cells, leader, relayed, turns
+from clippool.dispatch.cells import Cells
+from clippool.dispatch.places import Places
+from clippool.dispatch.relayed import MAX_HELLOS, Frames
+from clippool.reducer.contained import STOP_ON_ERROR
+from clippool.reducer.tasks import Tasks
+from clippool.wire.fleet import Hello
+from clippool.wire.work import WorkerInfo
+from tests.fleet.scenarios import scenario, until
+
+
+class Echo:
+    def __init__(self, leader_id, now):
+        self.turns, self._unanswered = [], None
+        self.set_verdicts, self.turn, self.unknown_jobs = Mock(), Mock(return_value=None), dict
+
+    def hear(self, frames, hellos, now):
+        if frames.data == b"bug":
+            raise ZeroDivisionError
+        self.turns.append({frames.links.item(at): hello.worker.name for at, hello in hellos.items()})
+        self._unanswered = frames
+
+    def answers(self, now):
+        frames, self._unanswered = self._unanswered, None
+        return frames or Messages(*[Mock(tolist=list)] * 2, b"")
+
+
+class Rig:
+    def __init__(self, monkeypatch):
+        monkeypatch.setattr(leader, "Cell", Echo)
+        self.answers = defaultdict(list)
+        self.port = Mock(now=time.monotonic, wall_s=time.time, send=self._send, places=Places(["a"], None, 0))
+        self.port.name, self.port.soon = "a", asyncio.get_running_loop().call_soon
+        reducer = Mock(tasks=Tasks(), **{"ports.random": Random(0), "ports.clock.busy_s": time.thread_time})
+        self.cells = Cells(reducer, self.port)
+
+    def _send(self, gate, data):
+        self.answers[gate] += relayed.decode(data).answers
+
+    def hear(self, gate, numbers, data=b"frame", with_hellos=False):
+        links = [gate << GATE_SHIFT | number for number in numbers]
+        hellos = {at: Hello(WorkerInfo(str(link), "t", "z")) for at, link in enumerate(links) if with_hellos}
+        frames = Frames("t", links, [data] * len(links), hellos, len(data) * len(links))
+        self.cells.on_letters(f"gate{gate}", relayed.encode(frames))
+        return [(link, data) for link in links]
+
+
+@scenario
+async def test_a_crowd_is_greeted_over_several_turns_and_each_answer_goes_to_its_own_gate(monkeypatch):
+    rig, sent = Rig(monkeypatch), defaultdict(list)
+    for start in range(0, 1000, 100):
+        for gate in 1, 2, 3:
+            sent[f"gate{gate}"] += rig.hear(gate, range(start, start + 100), bytes(gate), with_hellos=True)
+    await until(lambda: rig.answers == sent)
+    greeted = rig.cells.leaders["t"].cell.turns
+    assert {len(turn) for turn in greeted} == {MAX_HELLOS}
+    assert all(name == str(link) for turn in greeted for link, name in turn.items())
+
+
+@scenario
+async def test_frames_past_the_limit_are_dropped_until_the_leader_catches_up(monkeypatch):
+    monkeypatch.setattr(leader, "MAX_INBOX_BYTES", 10)
+    rig = Rig(monkeypatch)
+    kept, _ = rig.hear(1, [0, 1]), rig.hear(1, [2])
+    await until(lambda: rig.answers["gate1"] == kept)
+    kept += rig.hear(1, [3])
+    await until(lambda: rig.answers["gate1"] == kept)
+
+
+@scenario
+async def test_a_cell_that_fails_is_replaced_and_its_jobs_are_asked_for_again(monkeypatch):
+    monkeypatch.delenv(STOP_ON_ERROR)
+    monkeypatch.setattr(cells, "RESTART_AFTER_S", 0.05)
+    rig = Rig(monkeypatch)
+    rig.hear(1, [0], b"bug")
+    await until(lambda: rig.port.note_forgotten.called)
+    sent = rig.hear(1, [0])
+    await until(lambda: rig.answers["gate1"] == sent)
+
+
+@scenario
+async def test_a_leader_whose_task_has_moved_says_no_more(monkeypatch):
+    rig = Rig(monkeypatch)
+    rig.hear(1, [0])
+    cell, rig.port.places = rig.cells.leaders["t"].cell, Places(["b"], None, 0)
+    rig.cells.on_moved()
+    await asyncio.sleep(2 * TURN_S)
+    assert not (rig.cells.leaders or rig.answers or cell.turns)
+
+
+@pytest.mark.parametrize(("cost_s", "gap_s"), [(0, 0.02), (0.0015, 0.02), (0.003, 0.04), (0.5, 0.08)])
+def test_costly_turns_are_fewer(cost_s, gap_s):
+    pace = turns.Pace()
+    for one in [1.0] * 100 + [cost_s] * 200:
+        pace.note(one)
+    assert pace.gap_s == gap_s
