@@ -1,5 +1,7 @@
 """A task of lm-evaluation-harness as a function for `clippool worker`. Needs `pip install lm-eval`."""
 
+import hashlib
+import json
 import math
 import random
 from collections.abc import Callable, Iterator, Sequence
@@ -10,12 +12,15 @@ from typing import Any
 import lm_eval
 import numpy as np
 from lm_eval.api.metrics import mean
+from lm_eval.api.task import ConfigurableTask
 from lm_eval.defaults import DEFAULT_OTHER_SEED, DEFAULT_RANDOM_SEED
 from lm_eval.evaluator_utils import get_sample_size
 from lm_eval.tasks import TaskManager
 
+from clippool.model import datasets
 from clippool.model.errors import Invalid
 from clippool.model.preparing import Preparing, setting_up
+from clippool.model.samples import FIRST_FILTER
 from clippool.model.shard import Shard
 
 PASS_OR_FAIL = {"acc", "acc_norm", "exact_match"}  # precision weights leave these alone
@@ -23,6 +28,8 @@ DEFAULT_DEADLINE_S = 7 * 86_400
 FEWSHOT_SEED = 1234
 # None of these changes a score. The harness's cache of prompts ignores which documents they were made for.
 _FIXED = {"cache_requests": False, "rewrite_requests_cache": False, "log_samples": True, "bootstrap_iters": 0}
+
+Scores = dict[str, float | None]
 
 
 class ShardFunction(Preparing):
@@ -106,21 +113,30 @@ class ShardFunction(Preparing):
             "num_fewshot": self._fewshot,
         }
 
+    @cached_property
+    def _datasets(self) -> str:
+        return "".join(datasets.digest_of(map(_hash_of, task.eval_docs)) for task in self._tasks.values())
+
     def spec(self, model: str) -> dict[str, Any]:
         """The fields of a job for this model, all but `task`."""
         sizes = {len(documents) for _, documents in self._shards}
         groups: dict[str, list[int]] = {}
         for shard, (name, _) in enumerate(self._shards):
             groups.setdefault(name, []).append(shard)
+        params = {"model": model, **self._setup, datasets.PARAM: self._datasets}
+        if len(firsts := {task._filters[0].name for task in self._tasks.values()}) == 1:
+            params[FIRST_FILTER] = firsts.pop()
         fields = {
             "shards": len(self._shards),
             "rollouts_per_shard" if len(sizes) == 1 else "max_rollouts_per_shard": max(sizes),
             "deadline_s": DEFAULT_DEADLINE_S,
-            "metrics": {name: {} for name in self._metrics},
+            "metrics": {
+                name: {"value_range": (0, 1)} if self._is_accuracy(name) else {} for name in self._metrics
+            },
             "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
-            "params": {"model": model, **self._setup},
+            "params": params,
         }
-        if len(sizes) == 1 and max(sizes) > 1 and self._may_be_graded():
+        if len(sizes) == 1 and max(sizes) > 1 and not all(map(self._is_accuracy, self._metrics)):
             fields["weighting"] = "shards"  # or else a shard with a large score would weigh less
         if len(groups) > 1:
             fields["groups"] = groups
@@ -129,10 +145,14 @@ class ShardFunction(Preparing):
                 fields["equal_groups"] = True
         return fields
 
-    def _may_be_graded(self) -> bool:
-        """A task's own function may give any score under any name."""
-        has_own = any(task.config.process_results for task in self._tasks.values())
-        return has_own or not set(self._metrics) <= PASS_OR_FAIL
+    def _is_accuracy(self, metric: str) -> bool:
+        """Whether the harness itself scores it as 0 or 1. A task's own code may give any score any name."""
+        return metric in PASS_OR_FAIL and not any(
+            task.config.process_results
+            or type(task).process_results is not ConfigurableTask.process_results
+            or _own_metrics(task)
+            for task in self._tasks.values()
+        )
 
     def is_ready(self, params: dict[str, Any]) -> bool:
         if self._loaded:
@@ -142,6 +162,8 @@ class ShardFunction(Preparing):
     def _check(self, params: dict[str, Any]) -> None:
         if others := {key: own for key, own in self._setup.items() if params.get(key) != own}:
             raise RuntimeError(f"this worker differs from the job: it has {others}")
+        if datasets.PARAM in params and params[datasets.PARAM] != self._datasets:
+            raise RuntimeError(f"this worker differs from the job: its {self._name} has other documents")
 
     def prepare(self, params: dict[str, Any]) -> None:
         self._check(params)
@@ -149,7 +171,13 @@ class ShardFunction(Preparing):
             self._loaded.clear()  # first, since two may not fit in memory
             self._loaded[model] = self._load_model(model)
 
-    def __call__(self, shard: Shard) -> list[dict[str, float]]:
+    def __call__(self, shard: Shard) -> Iterator[Scores] | list[Scores]:
+        """A job keeps each score of a generator, and only the mean of a list. A batch must be a list."""
+        if self._per_shard == 1:
+            return (self._evaluate(shard)[0] for _ in shard.rollout_seeds)
+        return self._evaluate(shard)
+
+    def _evaluate(self, shard: Shard) -> list[Scores]:
         self.prepare(shard.params)
         (name, documents), metrics = self._shards[shard.index], self._metrics
         (task := self._tasks[name]).set_fewshot_seed(FEWSHOT_SEED + shard.index)
@@ -166,7 +194,28 @@ class ShardFunction(Preparing):
             if (chosen := self._filter or filters[0]) not in filters:
                 raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
         scored = (one for one in results["samples"][name] if one["filter"] == chosen)
-        return [{metric: float(one[metric]) for metric in metrics if metric in one} for one in scored]
+        return [{metric: _score_of(one[metric]) for metric in metrics if metric in one} for one in scored]
+
+
+def _score_of(value: Any) -> float | None:
+    """Some tasks give NaN to a document that they cannot grade."""
+    return None if value is None or math.isnan(value) else float(value)
+
+
+def _hash_of(document: Any) -> str:
+    """The harness's `doc_hash`, except where that differs from one process to the next."""
+
+    def stable(value: Any) -> Any:
+        if isinstance(value, np.generic):
+            return value.item()
+        if isinstance(value, set):
+            return sorted(map(str, value))
+        if hasattr(value, "tobytes"):  # a picture or a sound
+            return hashlib.sha256(value.tobytes()).hexdigest()
+        return type(value).__name__ if " at 0x" in str(value) else str(value)
+
+    text = json.dumps(document, indent=2, default=stable, ensure_ascii=False)
+    return hashlib.sha256(text.encode(errors="replace")).hexdigest()
 
 
 @contextmanager

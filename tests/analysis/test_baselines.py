@@ -15,8 +15,8 @@ def of_inspect(texts, suite="quiz"):
     return Spec(150, 60, params=params, shard_names=[str(at + 1) for at in range(150)])
 
 
-def of_lm_eval(name):
-    return Spec(150, 60, params={"documents_per_shard": 1, "filter_name": name})
+def of_lm_eval(name, **more):
+    return Spec(150, 60, params={"documents_per_shard": 1, "filter_name": name, **more})
 
 
 def of_files(name=None, **more):
@@ -33,6 +33,8 @@ def of_files(name=None, **more):
         (Spec(150, 60, params=[1]), of_lm_eval("flexible")),
         (of_lm_eval("flexible"), of_files("flexible")),
         (of_files("none"), of_lm_eval(None)),
+        (of_lm_eval("strict", first_filter="strict"), of_files()),
+        (of_lm_eval(None, first_filter="strict"), of_files("strict")),
         (of_files(suites_in_files=["a"]), of_files(suites_in_files=["a"])),
     ],
 )
@@ -49,6 +51,7 @@ def test_a_baseline_of_the_same_tasks_is_taken(old, new):
         (of_files(suites_in_files=["a"]), of_files(suites_in_files=["b"]), "other questions"),
         (of_lm_eval("strict"), of_lm_eval("flexible"), "'strict', not those of 'flexible'"),
         (of_files(), of_lm_eval("flexible"), "filter"),
+        (of_files(), of_lm_eval("flexible", first_filter="strict"), "filter"),
     ],
 )
 def test_a_baseline_of_other_questions_or_another_filter_is_refused(old, new, why):

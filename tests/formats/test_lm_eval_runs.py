@@ -4,7 +4,11 @@ import json
 
 import pytest
 
+from clippool import Invalid, read_files
+from clippool.analysis.baselines import check_same_tasks
+from clippool.model.spec import Spec
 from tests.commands import as_json, run
+from tests.formats.test_agents import write
 
 pytestmark = pytest.mark.integration
 
@@ -75,3 +79,35 @@ def test_a_file_that_was_cut_short_is_said_to_be_partial(tmp_path, figures):
     code, _, error = run("pool", tmp_path)
     assert code and "it is partial" in error
     assert as_json("pool", tmp_path, "--shards", 12)[0]["missing"] == [[6, 11]]
+
+
+def filtered_run(folder, scores, aggregation="mean"):
+    time, figure = "2026-01-01T10-00-00.000001", sum(scores) / len(scores)
+    config = {"metric_list": [{"metric": "acc", "aggregation": aggregation}]}
+    results = {"quiz": {"acc,strict": figure, "acc,loose": figure}}
+    write(folder / f"results_{time}.json", {"results": results, "configs": {"quiz": config}})
+    rows = (
+        {"doc_id": at, "filter": name, "metrics": ["acc"], "acc": score}
+        for name in ("strict", "loose")
+        for at, score in enumerate(scores)
+    )
+    write(folder / f"samples_quiz_{time}.jsonl", *rows)
+
+
+def test_a_document_that_scores_nan_is_unscored_if_the_task_takes_a_mean(tmp_path):
+    filtered_run(tmp_path, [1, 0, 1, 1, float("nan")])
+    result = read_files(tmp_path).result
+    assert (result.estimate, result.coverage) == (0.75, 0.8)
+    filtered_run(tmp_path, [1, 0, 1, 1, float("nan")], "median")
+    with pytest.raises(Invalid, match="is not a mean"):
+        read_files(tmp_path)
+
+
+def test_a_spec_that_names_the_default_filter_pairs_with_one_that_names_none(tmp_path):
+    def spec(*options):
+        return Spec(4, 60, params=json.loads(run("pool", tmp_path, "--print-spec", *options)[1])["params"])
+
+    filtered_run(tmp_path, [1, 0, 1, 1])
+    check_same_tasks(spec("--filter", "strict"), "old", spec())
+    with pytest.raises(Invalid, match="filter"):
+        check_same_tasks(spec("--filter", "loose"), "old", spec())

@@ -47,6 +47,7 @@ def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path, off
         result = client.submit(f"{name}-{way}", task=task, **found[way]).result(90)
         assert {task: group.estimate for task, group in result.by_group.items()} == pytest.approx(own)
         assert (result.estimate, result.rollouts) == (pytest.approx(8 / 23), 23)
+        assert found[way]["metrics"] == {"exact_match": {"value_range": [0, 1]}}
 
 
 @pytest.mark.parametrize(("metric", "documents"), [("diff", 817), ("acc", 816)])
@@ -110,7 +111,7 @@ from tests.harnesses.quiz import echoed
 
 run = echoed("echo", filter_name="nome")
 with pytest.raises(clippool.Invalid, match="has the filters") as raised:
-    run(clippool.Shard("job", 0, 0, run.spec("echo")["params"], (0,)))
+    list(run(clippool.Shard("job", 0, 0, run.spec("echo")["params"], (0,))))
 assert is_of_set_up(raised.value)
 """
 

@@ -5,7 +5,6 @@ import json
 import os
 import signal
 import subprocess
-import sys
 
 import pytest
 from inspect_ai import Epochs
@@ -13,6 +12,7 @@ from inspect_ai import Epochs
 import clippool.inspect
 from clippool.model.preparing import is_of_set_up
 from tests.harnesses.agent import options
+from tests.harnesses.conftest import start  # noqa: F401
 from tests.harnesses.test_inspect_options import task_with
 from tests.harnesses.test_inspect_workers import first_rollout
 from tests.harnesses.test_lm_eval import TASK, offline  # noqa: F401
@@ -23,24 +23,18 @@ from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
 pytestmark = pytest.mark.slow
 
-SPECS = """
-import json, clippool.lm_eval, lm_eval.tasks
-manager = lm_eval.tasks.TaskManager(include_path=".", include_defaults=False)
-print(json.dumps(clippool.lm_eval.ShardFunction("quiz", str, task_manager=manager).spec("m")))
-"""
 
-
-@known("an lm-eval job knows its documents only by their numbers")
+@known("a function that returns a list has its shard saved as one mean")
 @pytest.mark.integration
-def test_lm_eval_jobs_of_other_questions_differ(tmp_path, offline):  # noqa: F811
-    def spec_of(*questions):
-        (folder := tmp_path / "".join(questions)).mkdir()
-        rows = (json.dumps({"question": one, "answer": "a"}) for one in questions)
-        (folder / "quiz.jsonl").write_text("\n".join(rows))
-        (folder / "quiz.yaml").write_text(TASK.format("quiz").replace("tag: quiz\n", ""))
-        return subprocess.check_output([sys.executable, "-c", SPECS], cwd=folder, env=os.environ | offline)
-
-    assert spec_of("a", "b") != spec_of("b", "c")
+def test_an_lm_eval_job_keeps_each_score_of_a_batch(client, name, start, tmp_path, offline):  # noqa: F811
+    rows = (json.dumps({"question": f"q{at}", "answer": f"a{at * (at != 3)}"}) for at in range(4))
+    (tmp_path / "echo.jsonl").write_text("\n".join(rows))
+    (tmp_path / "echo.yaml").write_text(TASK.format("echo"))
+    start("clippool", "worker", "--task", task := "tests.harnesses.quiz:cached", **offline)
+    start("tests.harnesses.quiz", "cached", **offline).wait()
+    job = client.submit(name, task=task, **json.loads((tmp_path / "found.json").read_text())["cached"])
+    job.result(120)
+    assert list(job.rollouts().to_pandas().exact_match) == [1, 1, 1, 0]
 
 
 @known("nothing takes back the word that a rollout is planned")

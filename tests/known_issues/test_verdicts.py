@@ -7,11 +7,8 @@ import pytest
 
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
-from clippool.analysis.baselines import check_same_tasks
 from clippool.model.draws import SUSPICIONS
-from clippool.model.errors import Invalid
 from clippool.pooling.killers import may_have_killed
-from tests.analysis.test_baselines import of_files, of_lm_eval
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
 from tests.pooling.test_replaced_workers import overtaken, pooled, with_a_quick_worker
 from tests.pooling.worlds import holds
@@ -92,8 +89,3 @@ def test_waves_that_take_stand_ins_at_any_age_leave_no_draw_unknown():
     ages = np.random.default_rng(0).uniform(5, 40, 26)
     lost = np.full(26, SUSPICIONS.index("early"))
     assert not may_have_killed(lost, np.arange(26) // 2, ages, np.zeros(26, bool), 1000).any()
-
-
-@known("a job's params do not say which of lm-eval's filters is its task's first", Invalid)
-def test_a_job_that_names_the_default_filter_pairs_with_one_that_names_none():
-    check_same_tasks(of_lm_eval("strict-match"), "old", of_files())

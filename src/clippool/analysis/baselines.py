@@ -4,7 +4,8 @@ import numpy as np
 
 from clippool.analysis.asked import Asked
 from clippool.analysis.evaluation import suites_of
-from clippool.analysis.pairing import Tasks, match
+from clippool.analysis.pairing import Tasks, changed_datasets, match
+from clippool.model.datasets import datasets_of
 from clippool.model.errors import Invalid
 from clippool.model.samples import are_other_filters, filter_shown, filters_of
 from clippool.model.spec import Spec
@@ -18,7 +19,7 @@ def check_same_tasks(spec: Spec, baseline_id: str, baseline: Spec) -> None:
             f"not those of {filter_shown(ours)}"
         )
     a, b = _planned(baseline), _planned(spec)
-    if (a.asked and b.asked) or (a.suites and b.suites):
+    if (a.asked and b.asked) or (a.suites and b.suites) or changed_datasets(a, b):
         first, second = match(a, b).at
         if len(first) < spec.shards or (first != second).any():
             raise Invalid(
@@ -28,4 +29,5 @@ def check_same_tasks(spec: Spec, baseline_id: str, baseline: Spec) -> None:
 
 def _planned(spec: Spec) -> Tasks:
     shards, asked = np.arange(spec.shards), Asked.of_job(spec)
-    return Tasks(spec, shards, 0 * shards, shards < 0, spec.group_index(), suites_of(spec, asked), asked)
+    identity = suites_of(spec, asked), asked, (), datasets_of(spec)
+    return Tasks(spec, shards, 0 * shards, shards < 0, spec.group_index(), *identity)

@@ -15,6 +15,7 @@ from clippool.analysis.pairing import (
     Match,
     are_grouped_crosswise,
     are_other_suites,
+    changed_datasets,
     check_same_scale,
     headlines,
     match,
@@ -395,7 +396,9 @@ def _why_unpaired(a: Evaluation, b: Evaluation, matched: Match) -> str:
         return "a job has no shard_names, and their groups have other shards"
     if all(2 * matched.apart(side) > one.job.spec.shards for side, one in enumerate((a, b))):
         why = f"only {pairs:,} of {smaller:,} share a name"
-        if are_other_suites(a.tasks, b.tasks):
+        if changed := changed_datasets(a.tasks, b.tasks):
+            why = f"{changed[0]!r} has other documents in each"
+        elif are_other_suites(a.tasks, b.tasks):
             why = f"those of {min(a.suites)!r} and of {min(b.suites)!r}"
         elif a.asked and b.asked:
             why = f"only {pairs:,} of {smaller:,} samples are known to be in both"

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from clippool.analysis.asked import Asked
 from clippool.analysis.audit import scores_and_names
 from clippool.analysis.pairing import Tasks, value_range_of
+from clippool.model.datasets import datasets_of
 from clippool.model.errors import Conflict, Expired, Invalid
 from clippool.model.job import Job
 from clippool.model.no_result import Incomplete
@@ -90,7 +91,7 @@ class Evaluation:
         self.notes: list[str] = []  # of one that was read from files: what was left out, and why
         # What became of each task's epochs, by suite, where that is known. "" is every suite.
         self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
-        self.filters = filters_of(job.spec)
+        self.filters, self.datasets = filters_of(job.spec), datasets_of(job.spec)
         self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
         self.job_names: Sequence[str] = ()  # as in `Tasks`
         self.asked = Asked.of_job(job.spec)
@@ -156,7 +157,7 @@ class Evaluation:
         past = np.zeros(self.job.spec.shards, bool)
         past[[*self.result.skipped, *self.result.unused]] = True
         spec, (scores, _, samples) = _named_in_full(self.job.spec), self.counted
-        identity = self.suites, self.asked, self.job_names
+        identity = self.suites, self.asked, self.job_names, self.datasets
         return Tasks(spec, scores.shard, samples.view(np.int64), past, self.group, *identity)
 
     @cached_property

@@ -1,7 +1,7 @@
 """Which metrics and which tasks of two jobs go together in a comparison. Loads numpy."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import product
 from typing import Literal, NamedTuple
 
@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.analysis.asked import Asked, are_other_questions
+from clippool.model import datasets
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.samples import SCOPE_BITS, sample_key, unlisted_name
@@ -33,6 +34,7 @@ class Tasks(NamedTuple):
     suites: frozenset[str] = frozenset()  # within which a harness numbered the tasks
     asked: Asked | None = None
     job_names: Sequence[str] = ()  # of a harness's file: what its connector's job calls the same shards
+    datasets: Mapping[str, str] = {}  # the digest of each lm-eval task's documents, where it is known
 
     def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
@@ -116,6 +118,8 @@ def check_same_scale(a: Job, b: Job, names: tuple[str | None, str | None]) -> No
 
 def match(a: Tasks, b: Tasks) -> Match:
     """The shards of each job that ran the same task: by name where both jobs name theirs."""
+    if changed_datasets(a, b):
+        return _matched("sample", _apart_keys(a, b))
     if (keys := _keys_of_lists(a, b) or _keys_past_names(a, b)) is not None:
         return _matched("sample", keys)
     if _are_named_alike(a.spec, b.spec):
@@ -129,6 +133,11 @@ def match(a: Tasks, b: Tasks) -> Match:
         if is_unique and (shared := len(np.intersect1d(first, second))) > best:
             by, keys, best = "sample", way, shared
     return _matched(by, keys)
+
+
+def changed_datasets(a: Tasks, b: Tasks) -> list[str]:
+    """The lm-eval tasks whose numbers mean other documents in each. Two files pair by each one's hash."""
+    return [] if a.job_names and b.job_names else datasets.changed(a.datasets, b.datasets)
 
 
 def are_other_suites(a: Tasks, b: Tasks) -> bool:

@@ -10,6 +10,7 @@ from clippool.cli.doubts import explain_doubts, remedy_for_missing, scored_other
 from clippool.model.codec import to_json
 from clippool.model.job import Job, Progress
 from clippool.model.result import Failure, GroupResult, MetricResult, Result
+from clippool.model.scales import note_on_scales
 from clippool.model.shardset import ShardSet
 from clippool.model.stop import Goal
 
@@ -253,6 +254,9 @@ def print_result(
             subject, part, shown, of_job=of_job, has_task=has_task, if_missing=remedy
         ):
             print(f"\n{printable(sentence)}")
+    means = {name: group.estimate for name, group in result.by_group.items()}
+    if of_job and (note := note_on_scales(means)):  # reading files gives the same note
+        print(f"\nGroup {printable(note)}.")
     if result.untracked_draws:
         print(
             "\nThe job began before the upgrade to 0.10 had ended, so it may have lost draws that it does "

@@ -44,7 +44,7 @@ def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Eval
         links = np.array(own.uri.texts, object)[own.uri.code[rows]]
         found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
     found.suites, found.reducers = frozenset(numbered_suites(reports)), own.table.reducers or found.reducers
-    found.filters = own.table.filters
+    found.filters, found.datasets = own.table.filters, own.table.datasets
     if own.table.read_inputs and not found.has_clusters:
         found.asked = asked_in(reports, own.table.read_inputs())
     if reports.plan.format == lm_eval.FORMAT and not rules.shard_by:

@@ -65,6 +65,7 @@ class Table:
     filters: frozenset[str] = (
         frozenset()
     )  # lm-eval's that its scores are of, and "" if each is its task's first
+    datasets: dict[str, str] = field(default_factory=dict)  # of lm-eval's tasks that it has whole: a digest
     notes_on_rows: Callable[["Table"], list[str]] | None = None  # of those that are selected in the end
     read_epochs: Callable[[], "Table"] | None = None  # if its rows are reduced ones
     read_inputs: Callable[[], list[str]] | None = None  # what each row's task asked, or ""

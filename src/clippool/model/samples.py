@@ -9,6 +9,7 @@ SCOPE_BITS = 20
 MEAN = "mean"
 LM_EVAL_FORMAT = "lm-eval samples"
 NO_FILTER = "none"  # its name for the filter of a task that declares none
+FIRST_FILTER = "first_filter"  # in `params`: the name of the filter that each task takes by default
 ADDED = "with_added_shards"  # in `params`: those about the shards that a `from_job` may change, to add some
 BEFORE_MEDIA = "\0"  # in a question's text. What follows stands for its pictures, and has no words
 BEFORE_METADATA = "\1"  # after those. A solver may have changed what follows
@@ -79,11 +80,13 @@ def reducer_of(spec: Spec) -> str | None:
 def filters_of(spec: Spec) -> frozenset[str]:
     """The names of the filter of lm-eval that a job's scores are of, if any. "" is each task's first."""
     if param_of(spec, "documents_per_shard"):
-        return frozenset([str(param_of(spec, "filter_name") or "")])
-    if not isinstance(plan := param_of(spec, "read_plan"), dict) or plan.get("format") != LM_EVAL_FORMAT:
+        name = str(param_of(spec, "filter_name") or "")
+    elif isinstance(plan := param_of(spec, "read_plan"), dict) and plan.get("format") == LM_EVAL_FORMAT:
+        name = str(plan.get("filter") or "")
+    else:
         return frozenset()
-    name = str(plan.get("filter") or "")
-    return frozenset([name, ""] if name == NO_FILTER else [name])
+    first = str(param_of(spec, FIRST_FILTER) or (name if name == NO_FILTER else ""))
+    return frozenset([first, ""] if name in (first, "") else [name])
 
 
 def are_other_filters(first: frozenset[str], second: frozenset[str]) -> bool:

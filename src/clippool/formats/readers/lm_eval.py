@@ -19,6 +19,7 @@ from clippool.formats.readers.settings import check_one_model
 from clippool.formats.readers.sources import Source
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.table import Table, listed, shown
+from clippool.model.datasets import digest_of
 from clippool.model.errors import Invalid
 from clippool.model.samples import LM_EVAL_FORMAT, NO_FILTER
 
@@ -163,9 +164,21 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
     chosen = {_filter_of(one.sample) for one in documents}
     firsts = {_filter_of(record) for task in tasks.values() for record in task.records.values[:1]}
     table.filters = frozenset(chosen | {""} if chosen == firsts else chosen)
+    table.datasets = _datasets(tasks.values())
     if not rules.group_by:
         _follow_group(table, metrics[0], kept, given.values())
     return table
+
+
+def _datasets(tasks: Iterable[Task]) -> dict[str, str]:
+    digests = {}
+    for task in tasks:
+        size = ((task.totals or {}).get("n-samples") or {}).get(task.name, {}).get("original")
+        hashes = {str(record.get("doc_id")): record.get("doc_hash") for record in task.records.values}
+        in_order = [hashes.get(str(at)) for at in range(len(hashes))]
+        if size == len(hashes) and all(in_order):
+            digests[task.name] = digest_of(map(str, in_order))
+    return digests
 
 
 def _settings(task: Task) -> dict[str, Any]:
@@ -263,10 +276,11 @@ def _documents(
     figures = {} if partial else task.figures
     for metric in dict.fromkeys(name for one in documents for name in _metrics(one.sample)):
         having = [one for one in documents if metric in one.sample]
+        entries, figure = [one.sample[metric] for one in having], figures.get(f"{metric},{filter_name}")
+        if _is_nan(figure) and any(map(_is_nan, entries)) and _aggregation(task, metric) == "mean":
+            figure = None  # one unscored document spoils the harness's mean
         try:
-            skipped = _skipped_value(
-                metric, [one.sample[metric] for one in having], figures.get(f"{metric},{filter_name}")
-            )
+            skipped = _skipped_value(metric, entries, figure)
         except Invalid as why:
             refused[metric] = str(why)
             continue
@@ -274,6 +288,16 @@ def _documents(
             if skipped is None or one.sample[metric] != skipped:
                 one.scores[metric] = one.sample[metric]
     return documents
+
+
+def _is_nan(value: Any) -> bool:
+    return type(value) is float and math.isnan(value)
+
+
+def _aggregation(task: Task, metric: str) -> Any:
+    """As the results file gives it. Nearly all of the harness's metrics take a mean by default."""
+    declared = (((task.totals or {}).get("configs") or {}).get(task.name) or {}).get("metric_list") or ()
+    return next((one.get("aggregation") for one in declared if one.get("metric") == metric), None) or "mean"
 
 
 def _why_partial(task: Task, documents: list[_Document], filter_name: str) -> str | None:

@@ -17,6 +17,7 @@ from clippool.formats.table import PLAIN, Floats, Ints, Mask, combined, first_ro
 from clippool.model.provenance import RETRIED, LostDraw, Provenance
 from clippool.model.report import summarize
 from clippool.model.rows import report_dtype
+from clippool.model.scales import note_on_scales
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 
@@ -71,6 +72,7 @@ def execute(rollouts: Rollouts, rules: Rules) -> FileReports:
         invalid=ShardSet.of_sorted(np.unique(shard[~rollouts.valid & (shard >= 0)])),
     )
     _check_against_harness(reports)
+    _note_scales(reports)
     return reports
 
 
@@ -206,6 +208,16 @@ def _check_against_harness(reports: FileReports) -> None:
         mean = np.average(estimates, weights=(ns > 0) * (reports.sizes if plan.by_rollout else 1))
         if not math.isclose(figure, mean, rel_tol=1e-6, abs_tol=1e-12):
             reports.notes.append(f"the harness's own figure, {figure:g}, is not the mean of these scores")
+
+
+def _note_scales(reports: FileReports) -> None:
+    estimates, _, ns = reports.rows["values"][:, 0].T
+    for code, names in reports.rollouts.group, reports.rollouts.table.labels(reports.plan.of("suite")):
+        own = code[reports.firsts][ns > 0]
+        means = np.bincount(own, estimates[ns > 0], len(names)) / np.bincount(own, None, len(names)).clip(1)
+        if note := note_on_scales(dict(zip(names, means.tolist(), strict=True))):
+            reports.notes.append(note)
+            return
 
 
 def _summaries(scores: Floats, sizes: Ints) -> Floats:

@@ -23,7 +23,15 @@ from clippool.model.codec import to_json
 from clippool.model.coverage import metric_coverages
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in, ranges_of
-from clippool.model.samples import MEAN, are_other_filters, filter_shown, filters_of
+from clippool.model.samples import (
+    ADDED,
+    FIRST_FILTER,
+    MEAN,
+    NO_FILTER,
+    are_other_filters,
+    filter_shown,
+    filters_of,
+)
 from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
@@ -122,6 +130,8 @@ def fields_for_parts(
     params.suites_in_files = numbered_suites(reports)
     fields: dict[str, Any] = {"params": msgspec.json.decode(to_json(params))}
     fields["params"] |= questions.params_for(reports, params.suites_in_files)
+    if "" in (filters := reports.rollouts.table.filters) and reports.plan.filter in filters - {"", NO_FILTER}:
+        fields["params"].setdefault(ADDED, {})[FIRST_FILTER] = reports.plan.filter  # a `from_job` ignores it
     if len(reducers := set(reports.rollouts.table.reducers.values())) == 1 and MEAN not in reducers:
         fields["params"]["reducer"] = reducers.pop()
     mentioned = int(reports.rollouts.shard.max()) + 1
