@@ -38,7 +38,7 @@ class Weather:
     # Gaps must outlive the gossip that would fill them, or a mistake in catching up stays hidden.
     muted: tuple[str, ...] = ()  # kinds of message that are nearly always lost
     held: tuple[str, ...] = ()  # kinds of message that often take long
-    laggard: str = "-"  # a machine that misses most reports and proposals
+    laggard: str = "-"  # a machine that misses most reports, draws and proposals
     ledger_failures: float = 0
     stale_scans: float = 0
     latency_s: float = 0.001
@@ -89,7 +89,7 @@ class Network:
             world.scheduler.after(weather.latency_s, self._deliver, reducer, frame, kind)
             return True
         is_muted = kind in weather.muted or (
-            kind in ("Append", "Accept") and reducer.startswith(weather.laggard)
+            kind in ("Append", "Write", "Accept") and reducer.startswith(weather.laggard)
         )
         if random.random() < (0.95 if is_muted else weather.lost):
             self._lose(reducer, kind)

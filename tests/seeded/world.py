@@ -70,13 +70,7 @@ class Process:
             self.name, world.membership.nodes, world.tuning, self.machine.supervision_id, ports
         )
         world.on_start(self)
-        scheduled = ScheduledJobs(self.reducer)
-        scheduling = Scheduling(scheduled, "secret", ports.random)
-        self.reducer.reading = JobReader(self.reducer, scheduled.fleet)  # in place of the routes
-        world.routes[self.reducer] = {
-            route.pattern: route.handler
-            for route in worker_routes(scheduling, self.reducer, Access(self.reducer))
-        }
+        world.serve(self)
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
         try:
@@ -168,6 +162,15 @@ class World:
     @property
     def now(self):
         return self.scheduler.now
+
+    def serve(self, process):
+        """Give a new reducer its scheduler. A kind of schedule may put another in its place."""
+        reducer = process.reducer
+        scheduled = ScheduledJobs(reducer)
+        scheduling = Scheduling(scheduled, "secret", reducer.ports.random)
+        reducer.reading = JobReader(reducer, scheduled.fleet)  # in place of the routes
+        routes = worker_routes(scheduling, reducer, Access(reducer))
+        self.routes[reducer] = {route.pattern: route.handler for route in routes}
 
     def trace(self, text):
         if self._on_trace:

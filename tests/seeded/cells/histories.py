@@ -1,0 +1,389 @@
+"""Scripted schedules, for orders of events that chance seldom gives. The same oracle judges them.
+
+Each also asserts that its events really happened, in `expect`. Jobs are led by `n0` until a script says so.
+"""
+
+import asyncio
+from collections import Counter
+from contextlib import contextmanager
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from clippool.model.causes import Cause
+from clippool.model.censoring import MIN_AGE_S
+from clippool.model.cluster import Membership
+from clippool.model.draws import Stage
+from clippool.protocol.placement.partitions import node_of
+from tests.seeded.cells.nodes import leaders_of
+from tests.seeded.cells.rows import rows_of
+from tests.seeded.cells.schedule import CellSchedule
+from tests.seeded.cells.workers import TASKS
+from tests.seeded.costs import Costs
+from tests.seeded.fakes import Network, Weather, kind_of
+from tests.seeded.loop import Violation
+from tests.seeded.world import Machine
+
+HISTORIES = {}
+GOSSIP = "Fingerprints", "Reconcile"
+TASK = TASKS[0]
+WAIT_S, GLANCE_S, SYNC_S = 60, 0.005, 0.02
+
+
+class History(CellSchedule):
+    nodes = 3
+
+    def __init_subclass__(cls):
+        HISTORIES[cls.__name__] = cls
+
+    def __init__(self, world, goals):
+        world.machines = {f"n{at}": Machine(f"n{at}", 1, ledger=at < 3) for at in range(self.nodes)}
+        world.membership = Membership(nodes=[machine.node for machine in world.machines.values()])
+        world.tuning, world.costs = replace(world.tuning, replace_after_s=600, max_open_jobs=100), Costs()
+        super().__init__(world, goals)
+        self._fleet.tasks, self._fleet.mishaps = [TASK], 0
+
+    async def run(self):
+        await super().run()
+        stories = [story for story in self._oracle.stories.values() if story.reading]
+        self.expect([row for story in stories for row in rows_of(story, self._oracle.workers)])
+
+    async def begin(self, workers, mean_s, shards=8, gate=None, slots=4, **spec):
+        self.lead("n0")
+        await asyncio.sleep(1)
+        self.workers = [self._fleet.add(shape=(1, slots), gate=gate) for _ in range(workers)]
+        self.story = await self._teams.submit({"shards": shards, "rollouts_per_shard": 8} | spec, mean_s)
+        await self.until(lambda: any(run.is_acknowledged for run in self.story.runs.values()))
+
+    def lead(self, node):
+        self._faults.steer(lambda _: f"{node}/0")
+
+    async def until(self, has_happened):
+        give_up_at = self._world.now + WAIT_S
+        while not has_happened():
+            if self._world.now > give_up_at:
+                raise Violation("stuck: the history does not unfold")
+            await asyncio.sleep(GLANCE_S)
+
+    def verdicts(self, stage):
+        return [key for key, own in self.story.verdicts.items() if any(one.stage == stage for one in own)]
+
+    def only_on_n0(self, stage):
+        """The draws whose rows of this stage are on n0, and not on n1."""
+        tables = (
+            self._world.processes[name].reducer.state.jobs[self.story.key].table for name in ("n0/0", "n1/0")
+        )
+        own, other = (set(one.draws.bare().array[["rollout", "draw", "stage"]].tolist()) for one in tables)
+        return {row[:2] for row in own - other if row[2] == stage}
+
+    async def more_scores(self, count=1):
+        before = len(self.verdicts(Stage.SCORED))
+        await self.until(lambda: len(self.verdicts(Stage.SCORED)) >= before + count)
+
+    @contextmanager
+    def dropping(self, *kinds, by="", to=""):
+        """No message of these kinds goes between those nodes, or any. A reducer still reaches itself."""
+        send = Network.send
+
+        def send_others(network, reducer, frame):
+            is_on_link = network._process.name.startswith(by) and reducer.startswith(to)
+            return (is_on_link and kind_of(frame) in kinds) or send(network, reducer, frame)
+
+        with patch.object(Network, "send", send_others):
+            yield
+
+    def power_off(self, *nodes):
+        for node in nodes:
+            self._world.shut_down(self._world.machines[node])
+
+    def stop(self, *nodes):
+        """Their machines stay up, so they can vote again without the others' word."""
+        for node in nodes:
+            self._world.stop(self._world.machines[node])
+
+    async def seal_without(self, node, returning):
+        self.power_on(returning)
+        await self._recover()
+        self.stop(node)
+        await self._teams.cancel(self.story)
+        self.power_on(node)
+
+    def power_on(self, *nodes):
+        for node in nodes:
+            self._world.boot(self._world.machines[node])
+
+
+def losses(rows):
+    return Counter(row.cause for row in rows if row.stage == Stage.LOST and row.cause != Cause.OVERDUE)
+
+
+class GrantArrivesAfterItsDenial(History):
+    async def unfold(self):
+        await self.begin(2, 0.5)
+        late = self.workers[0].held_up = []
+        await asyncio.sleep(0.6)
+        self.workers[0].held_up = None
+        self.power_off("n0")
+        await self.until(lambda: self.verdicts(Stage.DENIED))
+        for answer in late:
+            self.workers[0].loop.call_soon(self.workers[0].answered, *answer)
+        self.power_on("n0")
+
+    def expect(self, rows):
+        assert any(row.stage == Stage.DENIED and not row.run for row in rows)
+        assert not losses(rows)
+
+
+class LeaderHoldsAnOldHello(History):
+    """A leader greets the workers and is cut off. They go back to the first one, and get more grants."""
+
+    async def unfold(self):
+        await self.begin(3, 2, shards=12, gate=2)
+        leaders = self._world.processes["n1/0"].reducer.cells.leaders
+        with self.dropping("Claim", by="n1"), self.dropping("Claim", "Write", to="n1"):
+            self._faults.steer(lambda name: "n0/0" if name == "n0/0" else "n1/0")
+            await self.until(lambda: TASK in leaders and len(leaders[TASK].cell.statuses(0)) == 3)
+            await asyncio.sleep(0.2)
+            self._faults.steer(lambda name: "n1/0" if name == "n1/0" else "n0/0")
+            await self.more_scores(8)
+            await asyncio.sleep(0.02)
+        with self.dropping("Claim", by="n0"):
+            await self.until(lambda: leaders[TASK].jobs.token_of(self.story.id))
+            await asyncio.sleep(0.3)
+
+    def expect(self, rows):
+        assert not losses(rows)
+
+
+class TwoLeadersAlternate(History):
+    async def unfold(self):
+        await self.begin(6, 0.5, shards=24)
+        since = self._world.now
+        await self._faults.two_leaders(None, 4)
+        own = (one for own in self.story.verdicts.values() for one in own)
+        self.leaders = {one.leader for one in own if one.at > since + 0.5}
+        self.saved = sum(since + 2 < run.forgotten_at <= self._world.now for run in self.story.runs.values())
+
+    def expect(self, rows):
+        assert len(self.leaders) > 1
+        assert self.saved
+
+
+class LeaderKeepsMoving(History):
+    async def unfold(self):
+        await self.begin(4, 2, shards=16)
+        await self._faults.leader_keeps_moving(None, 15)
+
+    def expect(self, rows):
+        assert len({one.leader for own in self.story.verdicts.values() for one in own}) > 3
+        assert not losses(rows)
+
+
+class GateStallsPastTheLease(History):
+    gate = 1
+
+    async def unfold(self):
+        await self.begin(4, 3, gate=self.gate)
+        self._faults.steer(lambda _: None if self.gate == 0 else "n0/0")
+        (loop := self._world.processes[f"n{self.gate}/0"].loop).paused = True
+        await asyncio.sleep(9)
+        loop.resume()
+
+    def expect(self, rows):
+        assert not losses(rows)
+
+
+class LeaderStallsPastTheLease(GateStallsPastTheLease):
+    gate = 0
+
+
+class GrantResurfacesAtTheSeal(History):
+    """Grants reach only the leader's own replica. Another leader makes them again, for other workers."""
+
+    async def unfold(self):
+        await self.begin(3, 1, shards=12)
+        with self.dropping(*GOSSIP):
+            with self.dropping("Write"):
+                self._fleet.add(shape=(1, 16))
+                await self.until(lambda: len(self.only_on_n0(Stage.GRANTED)) > 2)
+                self.lone = self.only_on_n0(Stage.GRANTED)
+                await asyncio.sleep(SYNC_S)
+                self.stop("n0")
+            await self.until(lambda: self.lone & self.story.runs.keys())
+            await self.seal_without("n1", returning="n0")
+
+    def expect(self, rows):
+        assert any(row.run and (row.rollout, row.draw) in self.lone for row in rows)
+
+
+class ScoreIsOnOneDiskAtATakeover(History):
+    """The next leader reads that disk, and the seal does not."""
+
+    async def unfold(self):
+        await self.begin(3, 1, shards=12, gate=1)
+        with self.dropping(*GOSSIP):
+            with self.dropping("Write"):
+                await self.until(lambda: self.only_on_n0(Stage.SCORED))
+                self.stop("n2")
+                self.lead("n1")
+                await self.until(lambda: leaders_of(self._world, TASK) == [self._world.processes["n1/0"]])
+            await asyncio.sleep(1)
+            await self.seal_without("n0", returning="n2")
+
+    def expect(self, rows):
+        assert not losses(rows)
+
+
+class RerunFinishesBeforeTheFirstScoreTurnsUp(History):
+    """A worker's last scores reach one replica, which is then away until their reruns have been scored."""
+
+    async def unfold(self):
+        await self.begin(1, 0.2, shards=4, slots=8, close="hold")
+        with self.dropping("Write", *GOSSIP):
+            await self.until(lambda: len(self.only_on_n0(Stage.SCORED)) > 3)
+            await asyncio.sleep(SYNC_S)
+            self.workers[0].die()
+            self.stop("n0")
+        self._fleet.add(shape=(1, 8), gate=1)
+        await self.until(lambda: self.verdicts(Stage.LOST))
+        await self.until(lambda: len({at for at, _ in self.verdicts(Stage.SCORED)}) == self.story.rollouts)
+        await asyncio.sleep(2)
+        self.power_on("n0")
+        await self._recover()
+        await asyncio.sleep(3)
+        await self._teams.close(self.story)
+
+    def expect(self, rows):
+        assert max(Counter(row.rollout for row in rows if row.stage == Stage.SCORED).values()) == 2
+
+
+class WorkerReturnsAfterItWasGivenUp(History):
+    async def unfold(self):
+        await self.begin(3, 1, shards=16)
+        await self._faults.worker_stalls(self.workers[0], 9)
+
+    def expect(self, rows):
+        assert any(row.stage == Stage.LOST and row.run and row.run.is_acknowledged for row in rows)
+
+
+class ZoneTakesTheLeaderAndWorkers(History):
+    async def unfold(self):
+        await self.begin(12, 2, shards=16, slots=2)
+        await asyncio.sleep(2)
+        for worker in self.workers[::3]:
+            worker.die()
+        self.power_off("n0")
+        await asyncio.sleep(10)
+        self.power_on("n0")
+
+    def expect(self, rows):
+        assert set(losses(rows)) == {Cause.PREEMPTED}
+        assert any(row.cause == Cause.PREEMPTED and row.seconds > 2 * MIN_AGE_S for row in rows)
+
+
+class CancelRacesABatch(History):
+    spec = {}  # noqa: RUF012
+
+    async def unfold(self):
+        await self.begin(3, 0.5, shards=12, **self.spec)
+        self._world.weather = Weather(held=("Write",), spares_heartbeats=True)
+        await self.more_scores()
+        await self.end_it()
+        await self.until(lambda: self.story.reading)
+        self._world.weather = Weather()
+        self.second = await self._teams.resume(self.story)
+
+    async def end_it(self):
+        await self._teams.cancel(self.story)
+
+    def expect(self, rows):
+        assert any(row.stage == Stage.GRANTED for row in rows)
+        assert self.second.closed.job.status == "final"
+        assert any(one.lost for one in self.second.reading.counted)
+
+
+class DeadlineRacesABatch(CancelRacesABatch):
+    spec = {"deadline_s": 2}  # noqa: RUF012
+
+    async def end_it(self):
+        pass
+
+
+class BanRacesABatch(CancelRacesABatch):
+    async def end_it(self):
+        self.banned = next(run.worker.name for run in self.story.runs.values() if run.is_acknowledged)
+        await self._teams.ban(self.story, self.banned)
+        await self.more_scores()
+        await self._teams.cancel(self.story)
+
+    def expect(self, rows):
+        assert any(row.is_void for row in rows)
+        assert self.banned not in {one.worker for one in self.second.reading.counted}
+
+
+class PartitionLacksAQuorumAndTheLeaderDies(History):
+    nodes = 5
+
+    async def unfold(self):
+        await self.begin(4, 1, shards=8, gate=0)
+        away = [node for node in self._nodes_of(self.story) if node != "n0"][:2]
+        while len(set(away).intersection(self._nodes_of(other := await self._small_job()))) > 1:
+            await self._teams.cancel(other)
+        self.power_off(*away)
+        await self.until(lambda: other.closed)
+        self.other, self.was_open = other, not self.story.closed
+        self.power_off("n0")
+        await asyncio.sleep(1)
+        self.power_on("n0", *away)
+
+    def _nodes_of(self, story):
+        return [node_of(name) for name in self._world.map.placement_of(story.key).reducers]
+
+    async def _small_job(self):
+        return await self._teams.submit({"shards": 4, "rollouts_per_shard": 8}, 0.5)
+
+    def expect(self, rows):
+        assert self.was_open
+        assert self.other.closed.job.status == "final"
+        assert not losses(rows)
+
+
+class AllNodesRestartAndSomeWorkersNeverReturn(History):
+    async def unfold(self):
+        await self.begin(4, 3, shards=6)
+        self.power_off(*self._world.machines)
+        self.workers[0].die()
+        await asyncio.sleep(8)
+        self.power_on(*self._world.machines)
+
+    def expect(self, rows):
+        assert set(losses(rows)) == {Cause.UNACCOUNTED}
+        assert {row.worker for row in rows if row.cause == Cause.UNACCOUNTED} == {self.workers[0]}
+
+
+class OneReplicaMissesWritesAndAnotherRestarts(History):
+    """`n1` has old ages and `n2` has newer scores. A new leader reads those two."""
+
+    async def unfold(self):
+        await self.begin(2, 1, shards=12, gate=0, slots=12)
+        with self.dropping("Write", *GOSSIP, to="n1"):
+            await self.more_scores(12)
+            await asyncio.sleep(0.05)
+            self.workers[0].die()
+            self.stop("n0", "n2")
+        await self.read_them()
+        self.power_on("n0")
+
+    async def read_them(self):
+        self.power_on("n2")
+        await self.until(lambda: self.verdicts(Stage.LOST))
+
+    def expect(self, rows):
+        assert any(row.worker is self.workers[0] and row.stage in (Stage.LOST, Stage.GRANTED) for row in rows)
+
+
+class SealReadsOldAgesAndNewerScores(OneReplicaMissesWritesAndAnotherRestarts):
+    async def read_them(self):
+        with self.dropping("Claim", *GOSSIP):
+            self.power_on("n2")
+            await self._teams.cancel(self.story)

@@ -1,0 +1,61 @@
+"""Gives each reducer its real gate and leaders, and watches the cells that they drive."""
+
+from contextlib import contextmanager
+from unittest.mock import patch
+
+from clippool.cell.cell import Cell
+from clippool.dispatch import leader
+from clippool.dispatch.cells import Cells
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.reducer import contained
+from clippool.server.reading import JobReader
+from tests.seeded.loop import Violation
+
+
+class Steerable(ScheduledJobs):
+    """A fault may tell it who leads, as a wrong view of its peers would."""
+
+    def __init__(self, process):
+        super().__init__(process.reducer, in_cells=True)
+        self._world = process.world
+
+    def _reached_by_most(self, heard):
+        believed = self._world.believed_leaders.get(self.name)
+        return [believed] if believed in heard else super()._reached_by_most(heard)
+
+
+def serve(process):
+    reducer, port = process.reducer, Steerable(process)
+    reducer.cells = Cells(reducer, port)
+    reducer.reading = JobReader(reducer, port.fleet)
+
+
+def leaders_of(world, task):
+    """The processes that have a cell with jobs of this task."""
+    started = (one for one in world.processes.values() if one.reducer)
+    return [one for one in started if (found := one.reducer.cells.leaders.get(task)) and found.jobs]
+
+
+@contextmanager
+def watched(world, on_changes):
+    """A reducer would carry on after a bug in its cell, which would hide it."""
+
+    class Checked(Cell):
+        def turn(self, now):
+            if changes := super().turn(now):
+                on_changes(self, changes, now)
+            self.check()
+            return changes
+
+        def answers(self, now):
+            if len((sent := super().answers(now)).links):
+                self.check()
+            return sent
+
+    def fail(where, error):
+        failure = error if isinstance(error, Violation) else Violation(f"crash: {where}: {error!r}")
+        failure.__cause__ = None if failure is error else error
+        world.scheduler.fail(failure)
+
+    with patch.object(leader, "Cell", Checked), patch.object(contained, "note", fail):
+        yield

@@ -1,0 +1,115 @@
+"""Mistakes in the path of a draw, planted one at a time to show that the schedules of cells find them."""
+
+from functools import partial
+from unittest.mock import patch
+
+import numpy as np
+
+from clippool.cell import ending, loading, matching
+from clippool.cell.cell import Cell
+from clippool.cell.journal import Journal
+from clippool.cell.tables import ALL_SAVED
+from clippool.model.draws import Stage
+from clippool.protocol.draws import intake
+from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.draws.claims import Reading
+from clippool.protocol.reports import drawn, drawn_cells, drawn_fold
+from clippool.wire.fleet import Do
+from tests.seeded.planted import Bug
+
+BUGS = {}
+
+
+def planted(owner, name, breaks):
+    """The decorated function takes the place of that one, which it gets as its first argument."""
+
+    def register(bug):
+        real = getattr(owner, name)
+        fake = lambda *args, **options: bug(real, *args, **options)  # noqa: E731
+        BUGS[bug.__name__] = Bug(partial(patch.object, owner, name, fake), breaks)
+
+    return register
+
+
+@planted(drawn, "_lost_rows", "unlisted draw")
+def lists_no_lost_draws(real, rows, places, open_as):
+    return real(rows, places[:0], open_as)
+
+
+@planted(drawn_fold.DrawnFold, "_listed", "unlisted draw")
+def pools_without_lost_draws(real, fold, lost):
+    fold._losers = fold._losers[:0]
+    return real(fold, lost.only(np.zeros(len(lost.place), bool)))
+
+
+@planted(ending, "lose", "denied draw began")
+def denies_lost_draws(real, state, rows, cause, due_at, **_):
+    return ending.deny(state, rows, due_at)
+
+
+def _as_if_saved(real, cell, now, kind):
+    draws = cell._state.draws
+    draws.number[draws.owed == kind.value] = 0
+    return real(cell, now)
+
+
+@planted(Cell, "answers", "unsaved grant")
+def sends_a_grant_before_it_is_saved(real, cell, now):
+    return _as_if_saved(real, cell, now, Do.GRANT)
+
+
+@planted(Cell, "answers", "early receipt|lost acknowledged score")
+def sends_a_receipt_before_the_save(real, cell, now):
+    return _as_if_saved(real, cell, now, Do.FORGET)
+
+
+@planted(intake, "_votes_on", "granted twice|unsaved grant|unlisted draw")
+def has_no_fence(real, *args):
+    votes = real(*args)
+    votes[votes == Outcome.FENCED] = Outcome.TAKEN
+    return votes
+
+
+@planted(Reading, "write_backs", "early receipt|lost acknowledged score")
+def writes_nothing_back(real, reading, fetched):
+    return iter(())
+
+
+@planted(matching, "_deny_omitted", "denied draw began|living worker given up")
+def denies_by_an_old_hello(real, state, rows, now):
+    state.draws.session[rows] = np.minimum(
+        state.draws.session[rows], state.workers.session[state.draws.worker[rows]]
+    )
+    real(state, rows, now)
+
+
+@planted(drawn_cells, "drawn_of", "wrong draw counts")
+def counts_the_quicker_copy(real, rows, open_as=drawn.AT_CLOSE):
+    """Of two scored draws of a rollout, the first is taken for denied if it is the longer."""
+    rows, scored = rows.copy(), (rows["stage"] == Stage.SCORED).nonzero()[0]
+    first, second = rows[scored[:-1]], rows[scored[1:]]
+    rows["stage"][
+        scored[:-1][(first["rollout"] == second["rollout"]) & (first["seconds"] > second["seconds"])]
+    ] = 2
+    return real(rows, open_as)
+
+
+@planted(ending, "lose", "age too great")
+def ages_a_draw_until_it_is_given_up(real, state, rows, cause, due_at, **options):
+    state.draws.age[rows] += state.listened_s - state.workers.listened_s[state.draws.worker[rows]]
+    return real(state, rows, cause, due_at, **options)
+
+
+@planted(Journal, "take", "early close")
+def says_over_too_early(real, journal, now):
+    changes, jobs = real(journal, now), journal._jobs
+    return changes and changes._replace(
+        over=np.append(changes.over, jobs.token[(jobs.left == 1) & (jobs.saved < ALL_SAVED)])
+    )
+
+
+@planted(loading, "_workers_of", "living worker given up")
+def gives_a_new_leaders_workers_no_lease(real, state, *args):
+    workers = real(state, *args)
+    state.workers.listened_s[workers] = state.returned_s = -1000
+    return workers

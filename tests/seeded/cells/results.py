@@ -1,0 +1,133 @@
+"""Holds a closed job's result, and its list of rollouts, against a plain reading of its checked rows."""
+
+import math
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+from clippool.model.causes import Cause
+from clippool.model.draws import Stage
+from tests.seeded.cells.rows import SLACK_S, check_rows, rows_of
+from tests.seeded.story import require
+
+
+class Outcome(NamedTuple):
+    """Of one rollout."""
+
+    counted: object  # a `Row`, or None while it is not complete
+    lost: list  # the rows of its lost draws, with those of the jobs that this one carries on
+
+
+def outcomes_of(story, workers):
+    """The draw that counts is the lowest that is neither lost nor denied."""
+    by_rollout = defaultdict(list)
+    for row in rows_of(story, workers):
+        by_rollout[row.rollout].append(row)
+    earlier = outcomes_of(story.forerunner, workers) if story.forerunner else {}
+    outcomes, left_out = {}, _left_out(story, earlier)
+    for rollout in range(story.rollouts):
+        counted, lost = earlier.get(rollout, Outcome(None, []))
+        if counted and rollout not in left_out:
+            outcomes[rollout] = Outcome(counted, lost)
+            continue
+        rows = sorted(by_rollout[rollout], key=lambda row: row.draw)
+        scored = next((at for at, row in enumerate(rows) if row.stage == Stage.SCORED), len(rows))
+        is_complete = scored < len(rows) and all(row.stage != Stage.GRANTED for row in rows[:scored])
+        own = [row for row in rows[:scored] if row.stage != Stage.DENIED]
+        outcomes[rollout] = Outcome(rows[scored] if is_complete else None, lost + own)
+    return outcomes
+
+
+def _left_out(story, earlier):
+    """The rollouts that its forerunner completed, and that it runs again."""
+    counted = {rollout: one.counted for rollout, one in earlier.items() if one.counted}
+    with_scores = {at // story.per_shard for at, row in counted.items() if _has_score(row)}
+    return {
+        rollout
+        for rollout, row in counted.items()
+        if row.is_given_up
+        or rollout // story.per_shard not in with_scores
+        or row.worker.name in (story.spec.without_workers or ())
+        or story.voidings(rollout, row.worker.name)
+    }
+
+
+def _has_score(row):
+    return any(score is not None for score in row.scores)
+
+
+def check_result(story, oracle, counts):
+    check_rows(story, rows_of(story, oracle.workers), oracle, counts)
+    outcomes = outcomes_of(story, oracle.workers)
+    _check_listing(story, outcomes)
+    _check_figures(story, outcomes)
+    _check_close(story, outcomes)
+    for counted, _ in outcomes.values():
+        if counted and not counted.is_given_up:
+            confirmed_at = oracle.bans.get(counted.worker.name, [math.inf] * 2)[1]
+            require(confirmed_at > story.closed_at, "banned worker counts", story, counted)
+
+
+def _check_listing(story, outcomes):
+    listed = {one.shard * story.per_shard + one.rollout: one for one in story.reading.counted}
+    require(len(listed) == len(story.reading.counted), "counted twice", story, "lists a rollout twice")
+    for rollout, (row, lost) in outcomes.items():
+        shown = listed.get(rollout)
+        require(bool(shown) == bool(row), "wrong draw counts", story, f"{shown} in place of {row}")
+        if not shown:
+            continue
+        scores = [shown.scores[name] for name in story.spec.metric_names] or [shown.scores]
+        is_same = (scores, shown.uri, shown.worker) == (row.scores, row.uri, row.worker.name)
+        require(is_same, "wrong draw counts", story, f"{shown} in place of {row}")
+        losers = [one.lost_by[0] for one in shown.lost]
+        require(losers == [one.worker.name for one in lost], "unlisted draw", story, f"{shown} lost {lost}")
+        for one, own in zip(shown.lost, lost, strict=True):
+            require(
+                not one.age_s > max(own.seconds, 1e-3) + SLACK_S, "age too great", story, f"{one} for {own}"
+            )
+
+
+def _check_figures(story, outcomes):
+    spec, result = story.spec, story.closed.job.result
+    counted = {rollout: one.counted for rollout, one in outcomes.items() if one.counted}
+    shards = {at // story.per_shard for at, row in counted.items() if _has_score(row)}
+    is_true = set(result.counted) == shards and result.coverage == len(shards) / spec.shards
+    require(is_true, "wrong coverage", story, f"counts {result.counted}, not {sorted(shards)}")
+    require(set(result.missing) == set(range(spec.shards)) - shards, "wrong coverage", story, result.missing)
+    shares = {
+        name: sum(row.scores[column] is not None for row in counted.values()) / story.rollouts
+        for column, name in enumerate(spec.metric_names or [""])
+    }
+    for name, shown in (result.metrics or {"": result}).items():
+        is_true = math.isclose(shown.rollout_coverage, shares.get(name, -1), abs_tol=1e-9)
+        require(is_true, "wrong coverage", story, f"has {shown.rollout_coverage} of {name!r}, not {shares}")
+    status = "final" if min(shares.values()) >= spec.min_coverage - 1e-9 else "incomplete"
+    status = "cancelled" if result.closed_by == "cancelled" else status
+    require(story.closed.job.status == status, "wrong status", story, f"is not {status}, with {shares}")
+    require((result.estimate is None) == (status != "final"), "wrong status", story, "and its estimate")
+    if status == "final":
+        column = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
+        scored = [at for at, row in counted.items() if row.scores[column] is not None]
+        require(result.rollouts == len(scored), "counted twice", story, f"{result.rollouts} rollouts")
+        redrawn = Counter(
+            _cause_of(outcomes[at].lost[0])
+            for at, row in counted.items()
+            if outcomes[at].lost and _has_score(row)
+        )
+        is_true = redrawn.total() == sum(result.redrawn.values())
+        require(is_true, "unlisted draw", story, f"has redrawn {result.redrawn}, not {dict(redrawn)}")
+
+
+def _cause_of(row):
+    return (row.cause or Cause.RETRIED).name.lower()
+
+
+def _check_close(story, outcomes):
+    cause, is_final = story.closed.job.result.closed_by, story.closed.job.status == "final"
+    awaited = [rollout for rollout, one in outcomes.items() if not one.counted]
+    is_justified = {
+        "all_shards": not awaited,
+        "map_ended": is_final and (not awaited or "close" in story.asked),
+        "cancelled": "cancel" in story.asked and not (awaited and story.is_said_to_be_over),
+        "deadline": story.closed_at >= story.accepted_at + story.spec.deadline_s,
+    }
+    require(is_justified.get(cause), "early close", story, f"by {cause}, and awaits rollouts {awaited}")

@@ -1,0 +1,114 @@
+"""One schedule of jobs that cells run: faults strike, then all is calm, and every result is checked."""
+
+import asyncio
+
+from clippool.protocol.reports.values import Closed
+from tests.seeded.cells import nodes
+from tests.seeded.cells.faults import CellFaults
+from tests.seeded.cells.oracle import DrawOracle
+from tests.seeded.cells.results import check_result
+from tests.seeded.cells.teams import Teams
+from tests.seeded.cells.workers import Fleet
+from tests.seeded.loop import Violation
+from tests.seeded.schedule import SETTLE_S, Schedule
+from tests.seeded.story import require
+
+WATCH_S, MAX_S = 0.25, 300
+FINISH_S = 200  # a hang, a lease for forgotten ages, and the work of all jobs
+
+
+class CellSchedule(Schedule):
+    """A named history is a subclass with its own `unfold`."""
+
+    def __init__(self, world, _goals):
+        world.serve, world.believed_leaders = nodes.serve, {}
+        self._world, self._oracle = world, DrawOracle(world)
+        self._fleet = Fleet(world, self._oracle)
+        self._teams = Teams(world, self._oracle, self._fleet)
+        self._faults = CellFaults(world, self._oracle, self._fleet)
+
+    async def unfold(self):
+        random = self._world.random
+        for _ in range(random.randint(2, 7)):
+            self._fleet.add_any()
+        self._teams.start(length_s := random.choice((4, 8, 14)))
+        await self._faults.run(self._world.now + length_s)
+
+    async def run(self):
+        world = self._world
+        with nodes.watched(world, self._oracle.on_changes):
+            for machine in world.machines.values():
+                world.boot(machine)
+            world.spawn(self._watch())
+            await self._recover()
+            await self.unfold()
+            world.trace("CALM")
+            self._fleet.mishaps, world.believed_leaders = 0, {}
+            await self._recover()
+            await self._finish_jobs()
+            await self._read_everything()
+        for story in self._oracle.stories.values():
+            if story.reading and not any(one.is_forfeit for one in _lineage(story)):
+                check_result(story, self._oracle, world.counts)
+                world.counts["results checked"] += 1
+
+    async def _watch(self):
+        while self._world.now < MAX_S:
+            await asyncio.sleep(WATCH_S)
+            self._oracle.check_voters()
+        raise Violation("stuck: the schedule does not end")
+
+    def _unfinished(self):
+        return [story for story in self._oracle.open_stories() if not story.is_forfeit]
+
+    async def _finish_jobs(self):
+        """A job that has ended with too few scores would wait for its deadline, so it is cancelled."""
+        give_up_at = self._world.now + FINISH_S
+        self._fleet.add_spare()
+        while self._unfinished() or self._teams.are_busy:
+            for story in self._unfinished():
+                view = await self._teams.read(story)
+                require(self._world.now < give_up_at, "stuck", story, getattr(view, "progress", ""))
+                if not (isinstance(view, Closed) or self._teams.are_busy) and _is_hopeless(story, view):
+                    story.is_said_to_be_over = "close" not in story.asked
+                    await self._teams.cancel(story)
+            if self._world.now > give_up_at and not self._unfinished():
+                raise Violation("stuck: a team's call is never answered")
+            await asyncio.sleep(2 * WATCH_S)
+        if await self._until(SETTLE_S, self._held_open):
+            raise Violation(f"stuck: never let go of {self._held_open()}")
+        if seated := await self._until(SETTLE_S, self._seated):
+            raise Violation(f"stuck: workers still hold {seated}")
+
+    def _seated(self):
+        runs = (run for story in self._oracle.stories.values() for run in story.runs.values())
+        return [
+            (run.story.id, run)
+            for run in runs
+            if run.worker.loop.alive and run.forgotten_at > self._world.now and not run.story.is_forfeit
+        ]
+
+    async def _read_everything(self):
+        for story, name in await self._until(SETTLE_S, self._short_of_copies):
+            require(False, "lost counted reports", story, f"is not in the archive of {name}")
+        for story in self._oracle.stories.values():
+            if story.closed and not (story.is_forfeit or story.may_lose_counted or "delete" in story.asked):
+                await self._until(SETTLE_S, lambda story=story: not story.reading)
+                for name in list(self._world.processes):
+                    is_same = await self._teams.reading_of(story, name) == story.reading
+                    require(is_same and story.reading, "changed result", story, f"reads otherwise at {name}")
+
+
+def _lineage(story):
+    return [story, *_lineage(story.forerunner)] if story else []
+
+
+def _is_hopeless(story, view):
+    progress = view.progress
+    is_short = min([progress.rollout_coverage, *progress.metric_coverage.values()]) < story.spec.min_coverage
+    has_all = not progress.partial and set(progress.missing) <= set(progress.short)
+    return is_short and progress.map_ended and ("close" not in story.asked or has_all or _is_quiet(story))
+
+
+def _is_quiet(story):
+    return all(run.forgotten_at < float("inf") or not run.worker.loop.alive for run in story.runs.values())

@@ -1,0 +1,63 @@
+"""Real workers, gates, leaders and replicas together. `python -m tests.seeded --cells` runs more seeds."""
+
+import re
+
+import pytest
+
+from tests.seeded.cells import histories
+from tests.seeded.cells.planted import BUGS
+from tests.seeded.cells.schedule import CellSchedule
+from tests.seeded.loop import Violation
+from tests.seeded.schedule import run_schedule
+
+pytestmark = pytest.mark.slow
+
+SEEDS, MAX_SEEDS_TO_FIND = 12, 10
+SHOWN_BY = {
+    "lists_no_lost_draws": histories.WorkerReturnsAfterItWasGivenUp,
+    "pools_without_lost_draws": histories.WorkerReturnsAfterItWasGivenUp,
+    "denies_lost_draws": histories.WorkerReturnsAfterItWasGivenUp,
+    "sends_a_grant_before_it_is_saved": histories.GrantResurfacesAtTheSeal,
+    "sends_a_receipt_before_the_save": histories.ScoreIsOnOneDiskAtATakeover,
+    "has_no_fence": histories.TwoLeadersAlternate,
+    "writes_nothing_back": histories.ScoreIsOnOneDiskAtATakeover,
+    "denies_by_an_old_hello": histories.LeaderHoldsAnOldHello,
+    "counts_the_quicker_copy": histories.RerunFinishesBeforeTheFirstScoreTurnsUp,
+    "ages_a_draw_until_it_is_given_up": histories.WorkerReturnsAfterItWasGivenUp,
+    "says_over_too_early": histories.TwoLeadersAlternate,
+    "gives_a_new_leaders_workers_no_lease": histories.GrantArrivesAfterItsDenial,
+}
+STALE = "OneReplicaMissesWritesAndAnotherRestarts", "SealReadsOldAgesAndNewerScores"
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_cells_keep_their_promises_under_random_faults(seed, request):
+    if seed == 7:
+        request.applymarker(pytest.mark.xfail(raises=Violation, reason="old ages are believed"))
+    assert run_schedule(seed, kind=CellSchedule)["results checked"]
+
+
+@pytest.mark.parametrize("name", histories.HISTORIES)
+def test_cells_keep_their_promises_in_a_history(name, request):
+    if name in STALE:
+        request.applymarker(pytest.mark.xfail(raises=Violation, strict=True, reason="old ages are believed"))
+    assert run_schedule(1, kind=histories.HISTORIES[name])["results checked"]
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_found(bug):
+    """The search goes on past other harm that the bug does, which would not prove the check in question."""
+    with BUGS[bug].patch(), pytest.raises(Violation, match=BUGS[bug].breaks):
+        for seed in range(1, MAX_SEEDS_TO_FIND):
+            try:
+                run_schedule(seed, kind=SHOWN_BY[bug])
+            except Violation as violation:
+                if re.search(BUGS[bug].breaks, str(violation)):
+                    raise
+
+
+def test_a_seed_replays_exactly():
+    traces = [], []
+    for trace in traces:
+        run_schedule(2, trace.append, kind=histories.BanRacesABatch)
+    assert traces[0] == traces[1]
