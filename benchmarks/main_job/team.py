@@ -1,10 +1,11 @@
 """Submits all the jobs at once, waits for them, and then audits each."""
 
+import asyncio
 import json
 import os
 import secrets
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import numpy as np
@@ -16,8 +17,8 @@ from benchmarks.main_job.task import SECONDS, pass_rate
 MAX_AUDITORS = 8
 
 
-def _evaluate(client, options, t0, number, job_id):
-    job = client.submit(
+async def _evaluate(client, options, t0, number, job_id):
+    job = await client.submit(
         job_id,
         task=TASK,
         shards=options.shards_by_job[number],
@@ -28,7 +29,7 @@ def _evaluate(client, options, t0, number, job_id):
     )
     submitted_s = time.time() - t0
     try:
-        job.result(timeout=options.limit_s)
+        await job.result(timeout=options.limit_s)
     except clippool.ClippoolError as error:
         return {"submitted": submitted_s, "error": repr(error)}
     return {"submitted": submitted_s, "held": time.time() - t0}
@@ -58,22 +59,24 @@ def _audit(options, number, job_id):
     }
 
 
+async def _evaluate_all(options, ids, kill_leader):
+    async with clippool.AsyncClient(timeout=options.limit_s) as client:
+        async with asyncio.timeout(options.limit_s):
+            while len((await client.workers()).workers) < options.workers:
+                await asyncio.sleep(0.5)
+        t0 = time.time()
+        outcomes = asyncio.gather(*(_evaluate(client, options, t0, *job) for job in enumerate(ids)))
+        if options.kill_at_s:
+            await asyncio.sleep(t0 + options.kill_at_s - time.time())
+            await asyncio.to_thread(kill_leader)
+        return t0, await outcomes
+
+
 def run(options, kill_leader=None):
     """Returns whether every job was final and right."""
     prefix = secrets.token_hex(4)
     ids = [f"{prefix}-{number}" for number in range(options.jobs)]
-    with clippool.Client() as client, ThreadPoolExecutor(options.jobs) as threads:
-        give_up_at = time.monotonic() + options.limit_s
-        while (found := len(client.workers().workers)) < options.workers:
-            if time.monotonic() > give_up_at:
-                raise TimeoutError(f"only {found} of {options.workers} workers came")
-            time.sleep(0.5)
-        t0 = time.time()
-        outcomes = threads.map(partial(_evaluate, client, options, t0), range(options.jobs), ids)
-        if options.kill_at_s:
-            time.sleep(max(t0 + options.kill_at_s - time.time(), 0))
-            kill_leader()
-        jobs = list(outcomes)
+    t0, jobs = asyncio.run(_evaluate_all(options, ids, kill_leader))
     final = [number for number, job in enumerate(jobs) if "held" in job]
     print(f"{len(final)} of {options.jobs} jobs were final after {time.time() - t0:.0f} s", flush=True)
     try:
