@@ -1,5 +1,6 @@
-"""Real workers on a real cluster that schedules in cells."""
+"""Real workers on a real cluster that schedules in cells, with TLS."""
 
+import json
 import os
 import secrets
 import subprocess
@@ -26,7 +27,10 @@ SHARDS, PER_SHARD, SLOTS = 12, 4, 8
 @pytest.fixture(scope="module")
 def cells(tmp_path_factory):
     folder = tmp_path_factory.mktemp("cells")
-    with LocalCluster(folder, reducers=1, prefix=lambda _: ["env", "CLIPPOOL_CELLS=1"]) as cluster:
+    cluster = LocalCluster(folder, reducers=1, prefix=lambda _: ["env", "CLIPPOOL_CELLS=1"])
+    path = folder / "cluster.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"tls": True}))
+    with cluster:
         yield cluster
 
 
@@ -35,7 +39,7 @@ class Fleet:
 
     def __init__(self, cluster, folder):
         self.cluster, self.folder, self.workers = cluster, folder, {}
-        self.client = clippool.Client(cluster.urls, cluster.token)
+        self.client = clippool.Client(cluster.urls, cluster.token, ca=cluster.config.ca)
         self.module = f"task_{secrets.token_hex(4)}"
         self.task = f"{self.module}:run"
         (folder / f"{self.module}.py").write_text("from tests.fleet.task import run\n")
