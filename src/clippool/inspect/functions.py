@@ -1,7 +1,10 @@
 """Inspect tasks as functions for `clippool worker`."""
 
 import asyncio
+import gc
 import json
+import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, nullcontext, suppress
 from functools import partial
@@ -11,7 +14,8 @@ from inspect_ai import Task
 from inspect_ai._eval.task.images import capture_task_input_media, materialize_sample_input
 from inspect_ai.dataset import MemoryDataset
 from inspect_ai.log._samples import ActiveSample
-from inspect_ai.model import GenerateConfig, get_model
+from inspect_ai.model import GenerateConfig, Model, get_model
+from inspect_ai.model._model import _models as memoized_models
 
 from clippool.analysis.asked import PARAM as QUESTIONS
 from clippool.formats import Rules
@@ -24,12 +28,14 @@ from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.inspect.turns import Turns, one_of
 from clippool.model.errors import Invalid, RetryLater
+from clippool.model.limits import MAX_REST_S
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
 from clippool.model.shard import Rollout, Shard, rollout
 from clippool.model.stages import UNHEARD, Stages, TellsStages
 
 BUSY_RETRY_S = 5
+UNUSED_S = 5  # a model that has run nothing for this long goes when another is loaded
 _HIDES_DRAWS = "would hide lost draws. The job's max_attempts retries a rollout"
 _GENERATION = frozenset(GenerateConfig.model_fields)
 # These say where a worker sends its API key and what code it loads, so a job sets them only if allowed to.
@@ -60,6 +66,7 @@ class _Suite(Preparing):
         self._of_making = self.options.copy()
         self.options.pop("task_args", None)
         self._tasks: dict[str, tuple[Maker, Plan]] = {}  # `cached_property` would wait for a load that hangs
+        self._models: dict[str, Model] = {}  # by `_model_key`
 
     @property
     def tasks(self) -> dict[str, tuple[Maker, Plan]]:
@@ -158,6 +165,7 @@ class _Suite(Preparing):
         base_url, arguments = options.get("model_base_url"), options.get("model_args") or {}
         model = get_model(params["model"], config=config, base_url=base_url, **arguments)
         task = plan.with_only(maker.task_for(model, key := _model_key(params)), ids)
+        self._models[key] = model
         samples = [maker.as_made_for(key, sample) for sample in task.dataset]
         task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
         task.model, task.config = model, task.config.merge(config)
@@ -187,7 +195,8 @@ class _Rollouts(_Suite):
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
         self._turns: dict[object, Turns] = {}
         self._places: dict[object, asyncio.Semaphore] = {}
-        self._running = 0
+        self._running = Counter[str]()  # by model
+        self._used_at: dict[str, float] = {}
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
         _check_runs_singly(*self._named(keywords.get("task")))
@@ -195,7 +204,7 @@ class _Rollouts(_Suite):
 
     @property
     def _is_busy(self) -> bool:
-        return bool(self._running or self._feeder.is_busy or self._preparing)
+        return bool(self._running.total() or self._feeder.is_busy or self._preparing)
 
     @rollout
     async def run(self, one: Rollout, stages: Stages = UNHEARD) -> Scores:
@@ -211,13 +220,32 @@ class _Rollouts(_Suite):
             self._wait_for_load(one)
             if not self._preparing:
                 self._patience.note_start(one.job)
+                self._unload_unused()
                 self._preparing = asyncio.create_task(self._prepare_for(one))
             raise RetryLater(PREPARING_RETRY_S)
-        self._running += 1
+        self._running[key := _model_key(one.params)] += 1
         try:
             return await self._run(one, stages)
         finally:
-            self._running -= 1
+            self._running[key] -= 1
+            self._used_at[key] = time.monotonic()
+
+    def _unload_unused(self) -> None:
+        """A model is only let go of, and not closed, since a grader may share it."""
+        before = time.monotonic() - UNUSED_S
+        unused = {key for key, at in self._used_at.items() if at < before and not self._running[key]}
+        for key in unused:
+            del self._used_at[key], self._running[key]
+            for name in [name for name, one in list(memoized_models.items()) if one is self._models.get(key)]:
+                del memoized_models[name]
+            self._models.pop(key, None)
+            for name, (maker, _) in self._tasks.items():
+                maker.forget(key)
+                for task in name, None:
+                    self._turns.pop((task, key), None)
+                    self._places.pop((task, key), None)
+        if unused:
+            gc.collect()
 
     def _wait_for_load(self, one: Rollout) -> None:
         if self._preparing and self._patience.has_run_out(one.job):
@@ -229,6 +257,8 @@ class _Rollouts(_Suite):
             await asyncio.to_thread(self.prepare, one.params)
         except Exception as error:
             self._errors[one.job] = error
+        else:  # it is kept until its job, which may be resting, has asked again
+            self._used_at[_model_key(one.params)] = time.monotonic() + 2 * MAX_REST_S
         self._patience.note_end()
         self._preparing = None
 

@@ -237,6 +237,8 @@ async def test_a_signal_that_reaches_a_subprocess_first_earns_no_score(is_checke
         everyone = [psutil.Process(int(Path("pid").read_text())).ppid(), rig.worker._witness._pid]
         os.kill(int(Path("pid").read_text()), signal.SIGTERM)
         await rig.until(Path("ended").exists)
+        frames = rig.leader.frames
+        await rig.until(lambda: rig.leader.frames > frames + 1)
         for pid in everyone:
             os.kill(pid, signal.SIGTERM)
         rig.worker.drain()
@@ -298,3 +300,15 @@ async def test_an_output_that_is_closed_or_never_read_fails_no_rollout(is_closed
                 os.close(reader)
     finally:
         os.dup2(kept, 1)
+
+
+async def test_a_job_that_keeps_crashing_its_process_is_kept_from_other_jobs():
+    async with rig_of(ANY) as rig:
+        crashers = rig.add(3, "os.abort()")
+        rig.leader.queue.clear()
+        for row in crashers:
+            neighbour = await rig.started(rig.add(params="await until('never')"))
+            rig.leader.queue.append(row)
+            await rig.ended([row])
+        assert [row.outcome for row in crashers] == ["FAILED CRASHED", "FAILED CRASHED", "HANDED_BACK"]
+        assert neighbour[0].kind is None

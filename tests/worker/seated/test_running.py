@@ -2,6 +2,7 @@
 
 import math
 import os
+import socket
 from pathlib import Path
 
 import pytest
@@ -159,3 +160,12 @@ async def test_a_task_that_cannot_run_says_why(source, words):
     async with rig_of(source) as rig:
         with pytest.raises(Invalid, match=words):
             await rig.running
+
+
+async def test_rollouts_clean_up_and_their_process_ends_when_their_worker_dies():
+    async with rig_of(ASYNC) as rig:
+        await rig.started(rig.add(2, params="never"))
+        [child] = rig.worker._children._children.values()
+        child._socket.shutdown(socket.SHUT_RDWR)
+        await rig.until(lambda: child.process.returncode)
+        assert Path("cleaned").read_text() == ".."

@@ -13,12 +13,17 @@ import importlib.util
 import os
 import sys
 import sysconfig
+import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import reduce
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import CodeType
 from typing import Any
 
+from clippool.worker.seated.child.output import print_for
+from clippool.worker.seated.child.run import current_run
+
+COARSE_S = 0.01  # by which a file's time may lag
 _INSTALLED = {"site-packages", "dist-packages"}
 _STANDARD = sysconfig.get_path("stdlib") + os.sep
 
@@ -38,7 +43,7 @@ class Code:
     """`sources` are by path. It is a finder of modules, and goes first in `sys.meta_path`."""
 
     def __init__(self, tasks: Sequence[str], sources: dict[str, bytes]) -> None:
-        self.sources = sources
+        self.sources, self.has_loaded = sources, False
         self._packages = {task.partition(":")[0].partition(".")[0] for task in tasks}
         self._found: dict[str, ModuleSpec | None] = {}
         self._loaded: list[str] = []
@@ -49,7 +54,7 @@ class Code:
         self, name: str, path: Sequence[str] | None = None, target: Any = None
     ) -> ModuleSpec | None:
         spec = self._find(name, path, target)
-        if spec and isinstance(spec.loader, _Loader):
+        if spec and isinstance(spec.loader, _Loader) and not self.has_loaded:
             self._loaded.append(name)
         return spec
 
@@ -57,9 +62,11 @@ class Code:
         others = (finder for finder in sys.meta_path[sys.meta_path.index(self) + 1 :])
         specs = (finder.find_spec(name, path, target) for finder in others if hasattr(finder, "find_spec"))
         spec = next(filter(None, specs), None)
-        if spec and spec.origin and type(spec.loader) is SourceFileLoader and self._is_own(name, spec.origin):
-            if spec.origin not in self.sources:
-                self.sources[spec.origin] = spec.loader.get_data(spec.origin)
+        if not (spec and spec.origin and type(spec.loader) is SourceFileLoader):
+            return spec
+        if not self.has_loaded and spec.origin not in self.sources and self._is_own(name, spec.origin):
+            self.sources[spec.origin] = spec.loader.get_data(spec.origin)
+        if spec.origin in self.sources and not _is_written_by_rollout(spec.origin):
             spec.loader = loader = _Loader(name, spec.origin)
             loader.source = self.sources[spec.origin]
             self._found[name] = spec
@@ -107,6 +114,17 @@ class Code:
                     path = list(parent.submodule_search_locations or ()) if parent else None
                     self._found[name] = self._find(name, path)
         return self._found[name]
+
+
+def _is_written_by_rollout(path: str) -> bool:
+    """A grader may import what its agent has written. Nothing tells that from a deployment, so it is said."""
+    if (
+        not (run := current_run())
+        or time.time() - os.path.getmtime(path) > time.monotonic() - run.started_at + COARSE_S
+    ):
+        return False
+    print_for(run, f"{path} has changed during this rollout, so it is loaded as it is now")
+    return True
 
 
 def _imports_of(source: bytes, package: str) -> Iterator[str]:

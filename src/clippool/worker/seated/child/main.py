@@ -142,7 +142,7 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     except Exception as error:
         journal.tell(Loaded(error=f"cannot load {' and '.join(tasks)}: {describe(error)}"))
         return
-    shared = SharedLoop(board)
+    shared, code.has_loaded = SharedLoop(board), True
     shared.loop.set_default_executor(calls.default_pool)
     functions = {task: function for task, (function, _) in loaded.items()}
     listener.slots = Slots(functions, concurrency, (journal, notices, shared, calls), listener.wake)
