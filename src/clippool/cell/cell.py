@@ -15,6 +15,7 @@ from collections.abc import Iterable, Mapping
 from clippool.cell import (
     answering,
     endgame,
+    evidence,
     goals,
     hangs,
     hasty,
@@ -43,6 +44,7 @@ from clippool.wire.fleet import Hello
 QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
 MIN_SWEEP_S, SWEEP_S_PER_DRAW = 0.03, 5e-7
 MIN_REVIEW_S, REVIEW_S_PER_DRAW, REVIEW_S_PER_GROUP = 0.25, 2.5e-6, 1e-4
+WEIGH_S_PER_RECORD = 1e-5
 
 
 class Cell:
@@ -50,8 +52,8 @@ class Cell:
         self.leader_id = leader_id
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
-        self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
-        self._may_answer = False
+        self._turn_at = self._sweep_at = self._review_at = self._weigh_at = self._swept_at = self._now = now
+        self._may_answer, self._found = False, list[Verdict]()
 
     def add(self, job: Loaded, now: float) -> None:
         loading.add(self._state, job, now)
@@ -78,6 +80,11 @@ class Cell:
         """All that hold. A barred worker gets no more draws, and those that it has are lost."""
         self._state.eligibility.set_verdicts(verdicts)
         self._turn_at = now
+
+    def take_convictions(self) -> list[Verdict]:
+        """The workers that it has found to score wrongly. It bars them until the next `set_verdicts`."""
+        found, self._found = self._found, []
+        return found
 
     def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
         if not len(frames.links):
@@ -128,7 +135,6 @@ class Cell:
 
     def _review(self, now: float) -> None:
         state, groups = self._state, 0
-        upkeep.tidy(state)
         self._silence.review(now)
         hasty.review(state, running := lengths.Running.of(state))
         if len(running.rows):
@@ -137,6 +143,10 @@ class Cell:
             slow.review(state, running, now)
             hangs.review(state, running, now)
             trials.review(state, now)
+        if now >= self._weigh_at:
+            self._weigh_at = now + WEIGH_S_PER_RECORD * evidence.review(state, running)
+            self._found += evidence.convict(state)
+            upkeep.tidy(state)
         self._review_at = now + max(
             MIN_REVIEW_S, REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups
         )

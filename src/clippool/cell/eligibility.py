@@ -12,7 +12,7 @@ import numpy as np
 from clippool.cell.columns import Array, where
 from clippool.cell.tables import ACTIVE, JobTable, WorkerTable
 from clippool.model.fleet import Subject, Verdict
-from clippool.model.scopes import barred_from, is_barred
+from clippool.model.scopes import barred_from, is_barred, may_testify
 from clippool.model.tokens import may_report
 
 STALE_CLASSES = 16  # the kinds and audiences that may pile up beyond twice those in use
@@ -36,7 +36,7 @@ class Traits(NamedTuple):
 
 
 class Eligibility:
-    """Kind 0 is that of a worker that has sent no `Hello`, and audience 0 that of an inactive job."""
+    """Kind 0 is that of a worker that has sent no `Hello`, and audience 0 that of an unread job."""
 
     def __init__(self, jobs: JobTable, workers: WorkerTable) -> None:
         self._jobs, self._workers = jobs, workers
@@ -54,6 +54,15 @@ class Eligibility:
                 barred = barred_from(terms.owner, self.verdicts)
                 self._matrix[1:, audience] = [_admits(terms, barred, one) for one in self._kinds]
         return self._matrix
+
+    @property
+    def testifies(self) -> Array:
+        """By two kinds: whether the first serves every team that the second does."""
+        flags, teams = np.zeros((len(self._kinds) + 1,) * 2, bool), [one.team for one in self._kinds]
+        flags[1:, 1:] = np.reshape(
+            [may_testify(one, other) for one in teams for other in teams], flags[1:, 1:].shape
+        )
+        return flags
 
     def add_job(self, job: int) -> None:
         terms = self._jobs.terms[job]

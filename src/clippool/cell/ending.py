@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from clippool.cell import scores
+from clippool.cell import records, scores
 from clippool.cell.columns import NO_ROWS, Array, sizes_of
 from clippool.cell.state import State
 from clippool.cell.tables import ENDED, NO_SEAT, QUEUED
@@ -22,7 +22,8 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         draws = state.draws
         written = state.journal.write(rows, Stage.SCORED, given, draws.text[rows].tolist())
         written["seconds"], written["cause"] = draws.age[rows], cause
-        _count(state, rows, scores.values_of(given))
+        records.keep(state, rows, values := scores.values_of(given))
+        _count(state, rows, values)
 
 
 def deny(state: State, rows: Array, due_at: float | Array) -> Array:
@@ -49,6 +50,7 @@ def lose(
     draws = state.draws
     if ages_s is None:
         ages_s = draws.age[rows] / state.workers.slowness[draws.worker[rows]]
+    records.keep(state, rows[draws.age[rows] > 0])
     written = state.journal.write(rows, Stage.LOST, text=draws.text[rows].tolist())
     written["seconds"] = np.nan_to_num(np.maximum(ages_s, MIN_AGE_S))
     written["cause"], written["cut_short"], written["suspect"] = cause, cut_short, suspect

@@ -11,8 +11,8 @@ import numpy as np
 from clippool.cell.columns import Array, distinct, where
 from clippool.cell.dealing import are_sound
 from clippool.cell.lengths import Running, bins_of
-from clippool.cell.slow import MIN_WORKERS
 from clippool.cell.state import State
+from clippool.cell.tables import MIN_WORKERS
 
 TOO_FAST = 8
 INSTANT_S = 0.1  # a quicker draw is unlikely to have run its rollout

@@ -74,6 +74,8 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     kind[(kind == DENIED) & (draws.told.take(rows) == STARTED)] = (
         Happened.STOPPED
     )  # a start is not taken back
+    if len(brief := where(draws.told.take(rows) == 0)):
+        draws.began[rows[brief]] = frames.heads["clock_s"][frames.frame[at[brief]]] - events["seconds"][brief]
     draws.told[rows], draws.age[rows], draws.cause[rows] = kind, events["seconds"], events["cause"]
     if events["retry_s"].any():
         draws.retry_s[rows] = np.fmin(np.fmax(events["retry_s"], 0), MAX_RETRY_S)

@@ -11,6 +11,7 @@ from clippool.cell.tables import BINS, BINS_AN_OCTAVE, LEAST_OCTAVE, OPEN
 from clippool.wire.fleet import Happened
 
 TAIL_DRAWS, TAIL_POWER = 2, 3
+RIPE_HAZARD = 3.5
 _LEAST_S = np.float32(2.0**LEAST_OCTAVE)
 
 
@@ -77,4 +78,6 @@ def review(state: State, running: Running) -> int:
     groups.hazard[active, 1:] = steps.cumsum(1)[:, :-1]
     last = (sums >= 0.99 * count[:, None]).argmax(1)
     groups.p99_s[active] = np.where((count > 0) & (last < BINS - 1), start_of(last + 1), math.inf)
+    is_ripe = groups.hazard[active] >= RIPE_HAZARD
+    groups.ripe_s[active] = np.where(is_ripe[:, -1], start_of(is_ripe.argmax(1)), math.inf)
     return len(active)

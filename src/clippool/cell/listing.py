@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from clippool.cell import slow
+from clippool.cell import evidence, slow
 from clippool.cell.columns import Array, where
 from clippool.cell.lengths import Running
 from clippool.cell.silence import LEASE_S
@@ -54,6 +54,8 @@ def _standing(state: State, worker: int) -> Standing:
     workers = state.workers
     if workers.slowness[worker] > 1:
         return "slow"
+    if workers.evidence[worker].max() > evidence.level(state) / 2:
+        return "suspect"
     if workers.allowance[worker] < np.inf:
         return "hasty"
     return (

@@ -51,6 +51,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     state.unread.pop(loaded.token, None)
     jobs.stage[job], jobs.spec[job], jobs.refusal[job] = ACTIVE, spec, refusal_of(spec)
     jobs.id[job], jobs.saved[job], jobs.written[job] = loaded.id, 0, 0
+    state.adds = jobs.serial[job] = (state.adds + 1) % 2**32
     without = loaded.without.union(spec.without_workers or ())
     jobs.terms[job] = Terms(loaded.owner, spec.task_version, without)
     state.eligibility.add_job(job)
@@ -94,6 +95,9 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.max_running[job], jobs.max_attempts[job] = spec.max_running or NO_LIMIT, spec.max_attempts
     jobs.deadline_s[job], jobs.cleanup_s[job] = spec.deadline_s, spec.cleanup_s or DEFAULT_CLEANUP_S
     jobs.has_range[job], jobs.may_hedge[job] = bool(spec.first_range), spec.redundancy != "none"
+    jobs.headline[job], jobs.first_metric[job] = (
+        (names[0], sorted(names).index(names[0])) if names else ("", 0)
+    )
     jobs.on_error[job] = _packed(spec, on_error)
     jobs.on_timeout[job] = _packed(spec, _by_name(spec, spec.score_on_timeout))
 
@@ -150,6 +154,7 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
     draws.deaths[rows], draws.has_failed[rows] = np.minimum(deaths[own], 2), failures[own] > 0
     draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
     draws.phase[listed], draws.age[listed] = LISTED, loaded.ages_s[opened]
+    draws.is_recorded[listed] = True  # the quick ones that began with them are not
     draws.rerun[listed] = (following * (is_short[own] & (heir[own] == at)))[: len(opened)]
     for name in "draw", "session", "generation":
         getattr(draws, name)[listed] = table[name][opened]
@@ -191,7 +196,7 @@ def suspend(state: State, job: int) -> None:
     draws.owed[rows] = draws.number[rows] = draws.is_hurried[rows] = draws.is_recalled[rows] = 0
     if len(rows) and jobs.stage[job] == ACTIVE:
         state.unread[jobs.token.item(job)] = [jobs.id[job]]
-    jobs.stage[job], jobs.audience[job] = UNREAD, 0
+    jobs.stage[job], jobs.audience[job], jobs.is_over[job] = UNREAD, 0, False
     state.clear_job(job)
 
 
@@ -204,5 +209,5 @@ def remove(state: State, token: int) -> None:
         suspend(state, job)
     state.unread.pop(token, None)
     state.must_match |= jobs.stage[job] == UNREAD
-    jobs.stage[job], jobs.audience[job], jobs.saved[job] = REMOVED, 0, ALL_SAVED
+    jobs.stage[job], jobs.saved[job] = REMOVED, ALL_SAVED
     state.clear_job(job)

@@ -15,7 +15,7 @@ from clippool.cell.columns import Array, distinct, where
 from clippool.cell.dealing import are_present, are_sound
 from clippool.cell.lengths import Running, bins_of
 from clippool.cell.state import State
-from clippool.cell.tables import BINS, BINS_AN_OCTAVE, OPEN, SHIFTS
+from clippool.cell.tables import BINS, BINS_AN_OCTAVE, MIN_WORKERS, OPEN, SHIFTS
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_SHARDS
 
@@ -28,7 +28,6 @@ MEMORY_SLOTS, MEMORY_DRAWS = (
     2,
     16,
 )  # a worker's finished draws fade over so many for each slot, and so many more
-MIN_WORKERS = 3  # to tell which is the odd one
 FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 

@@ -41,6 +41,8 @@ class State:
             int, list[str]
         ] = {}  # by token: the ids that workers give the job, which may differ
         self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
+        self.records: list[bytes] = []  # as `records.RECORD`
+        self.adds = 0
         self.must_match = False  # some claimed or listed draws may have become decidable
 
         self.listened_s = 0.0  # the time in which this leader could have heard a worker

@@ -20,10 +20,12 @@ UNREAD = 1  # it awaits an `add` or a `remove`
 ACTIVE = 2
 REMOVED = 3
 
+MIN_WORKERS = 3  # to tell which is the odd one
 NO_SEAT = NO_SESSION = -1
 ALL_SAVED = np.iinfo(np.intp).max
 BINS, BINS_AN_OCTAVE, LEAST_OCTAVE = 88, 4, -5  # of lengths, from 31 ms to 36 hours
 SHIFTS = np.arange(-12, 33, 3)  # in bins: the slownesses that each worker is tried at, from 1/8 to 180
+BETS = np.array([0.2, 0.45, 0.85, -0.2, -0.45, -0.85])  # on a worker's scoring higher than its partner
 
 
 class DrawTable(Table):
@@ -52,6 +54,7 @@ class DrawTable(Table):
     is_busy = column(bool)  # it has or awaits a slot, as far as is known
     began = column(np.float64)  # by its worker's clock
     age = column(np.float32)  # at its worker's last frame or its end. 0 before its start, and NaN if unknown
+    is_recorded = column(bool)  # as evidence on its worker, or is not to be
     cause = column(np.uint8)
     retry_s = column(np.float32)
     scores = column(object, b"")
@@ -83,6 +86,7 @@ class JobTable(Table):
     stage = column(np.uint8)
     token = column(np.uint64)
     id = column(object, "")
+    serial = column(np.uint32)  # of its latest `add`
     spec = column(object, None)
     brief = column(object, b"")  # as an answer has it
     refusal = column(object, None)  # why no cell can run it
@@ -95,6 +99,8 @@ class JobTable(Table):
     size = column(np.intp)  # in rollouts
     per_shard = column(np.intp, 1)
     metrics = column(np.intp, 1)
+    headline = column(object, "")  # the name of its first metric
+    first_metric = column(np.intp)  # and its place among the sorted ones
     max_running = column(np.intp)
     max_attempts = column(np.intp)
     deadline_s = column(np.float64)
@@ -167,6 +173,8 @@ class WorkerTable(Table):
     excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
     is_odd = column(bool)
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
+    evidence = column(np.float64, 0, len(BETS))
+    last_paired = column(object, "")  # the metric of its last pair
     last_job = column(np.intp)  # that it scored in
     is_fast = column(bool)  # see `hasty`
     is_vouched_for = column(bool)
@@ -206,6 +214,7 @@ class Groups(Arena):
     hazard = column(np.float32, 0, BINS)  # cumulative, up to the start of each bin
     count = column(np.float32)  # of finished draws at the last review
     p99_s = column(np.float32, math.inf)
+    ripe_s = column(np.float32, math.inf)  # by this age nearly all have ended
     hung = column(np.intp)  # draws that got the declared score at a learnt limit, and may have been only slow
     is_probed = column(bool)
 
