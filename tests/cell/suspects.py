@@ -19,6 +19,7 @@ class Fleet:
     keeps: float = 1  # the share of its passes that a broken worker reports
     broken: int = 1
     slots: tuple[int, ...] = (16, 32, 8, 16, 64, 24, 16, 8, 32, 16, 4, 48)
+    slownesses: tuple[float, ...] = ()  # by default at random, up to 2.5
     rollouts: int = 30_000
     per_shard: int = 10
     sigma: float = 0.5
@@ -39,7 +40,8 @@ class Fleet:
         world = World(task, seed, is_checked=False, turn_s=0.1)
         random, shards = world.random, self.rollouts // self.per_shard
         rates = [random.betavariate(1.2, 0.8) for _ in range(shards)]
-        fleet = [world.worker(slots, slowness=2.5 ** random.random()) for slots in self.slots]
+        slownesses = self.slownesses or [2.5 ** random.random() for _ in self.slots]
+        fleet = [world.worker(slots, slowness=one) for slots, one in zip(self.slots, slownesses, strict=True)]
         broken = fleet[: self.broken * (self.keeps < 1)]
         names = {one.info.name for one in broken}
         job, most, found = world.submit(shards, self.per_shard), 0, set()

@@ -134,7 +134,7 @@ def test_a_worker_cannot_take_or_stop_the_draws_of_another():
         b"x",
         HELD.struct.pack(1, 0, 0, 0, MAX_SEATS),
         HELD.struct.pack(1, 0, 0, 0, 3) * 2,
-        HELD.struct.pack(2, 0, 0, 0, 3),
+        HELD.struct.pack(0, 0, 0, 0, 3),
     ],
 )
 def test_a_bad_hello_begins_no_session(held):

@@ -243,3 +243,15 @@ def test_any_mix_of_faults_counts_or_lists_every_draw(seed):
     world.finish()
     world.run(10)
     assert not any(one.seats for one in world.workers if one.is_alive)
+
+
+def test_a_new_leader_sizes_spare_seats_by_the_ages_that_it_is_told():
+    world, job, *workers = started(
+        lambda held, random: Run(random.expovariate(1 / 200)), slots=64, shards=500
+    )
+    world.turn_s, world.is_checked = 0.5, False
+    world.run(200)
+    world.turn_s = 0.02
+    world.new_leader()
+    world.run(0.5)
+    assert all(64 <= len(one.seats) < 70 for one in workers) and not job.lost

@@ -91,7 +91,8 @@ def test_an_instant_worker_gets_about_its_slots_share_and_makes_no_other_look_sl
     world.run(5)
     assert standings(world) == {"instant": "hasty"}
     world.finish()
-    assert share_of(instant, job) < 1.4 / (others + 1) and not job.lost
+    assert share_of(instant, job) < 1.4 / (others + 1)
+    assert all(row.runner == instant.key for row in job.lost)  # if it was convicted
 
 
 def test_a_job_of_brief_draws_is_not_held_to_the_pace_of_a_job_of_long_ones():

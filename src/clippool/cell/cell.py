@@ -53,7 +53,8 @@ class Cell:
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
         self._turn_at = self._sweep_at = self._review_at = self._weigh_at = self._swept_at = self._now = now
-        self._may_answer, self._found = False, list[Verdict]()
+        self._may_answer = self._may_tidy = False
+        self._found: list[Verdict] = []
 
     def add(self, job: Loaded, now: float) -> None:
         loading.add(self._state, job, now)
@@ -119,6 +120,9 @@ class Cell:
         if is_swept:
             self._sweep(now)
         changes, self._may_answer = state.journal.take(now), True
+        if self._may_tidy:
+            self._may_tidy = False
+            upkeep.tidy(state)
         has_work = state.jobs.count or state.workers.count
         self._turn_at = (
             now if changes else now + (QUIET_S if state.jobs.count else IDLE_S if has_work else math.inf)
@@ -146,7 +150,7 @@ class Cell:
         if now >= self._weigh_at:
             self._weigh_at = now + WEIGH_S_PER_RECORD * evidence.review(state, running)
             self._found += evidence.convict(state)
-            upkeep.tidy(state)
+            self._may_tidy = True  # no record names a row that has gone
         self._review_at = now + max(
             MIN_REVIEW_S, REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups
         )

@@ -169,10 +169,10 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
 
 
 def _workers_of(state: State, keys: Array, table: Draws, now: float) -> Array:
-    listed = keys.tolist()
-    for key in set(listed).difference(state.worker_rows):
-        state.worker_row(key, table.runners[key], now)
-    return np.fromiter(map(state.worker_rows.__getitem__, listed), np.intp, len(listed))
+    rows = state.worker_rows.rows_of(keys, state.workers.key)
+    if len(new := where(rows == 0)):
+        rows[new] = [state.worker_row(key, table.runners[key], now) for key in keys[new].tolist()]
+    return rows
 
 
 def _learn(state: State, job: int, scored: Draws, group_of: Array, weight: float) -> None:

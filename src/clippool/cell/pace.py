@@ -18,6 +18,8 @@ MIN_BEAT_S, BEATS_PER_DRAW = 0.05, 10
 MAX_FRAMES_A_SECOND = 2_000  # beyond which no beat is shortened
 MAX_SAVE_S = 0.25  # a slower store does not get more grants to save
 FIRST_MEAN_S = 1.0  # supposed of a fleet that has ended no draw
+PRESUMED = 0.25  # the weight of a running draw's age, beside that of an ended draw's length
+MAX_TURN_S = 0.1
 MEMORY_S, MEMORY_DRAWS = 30.0, 16  # the first is the fleet's, and the second a worker's beyond its slots
 DEVIATIONS = 2.5  # of the number of ends in a lead time
 IDLE_SHARE = 0.005  # of a slot's time, which is not worth a spare grant
@@ -36,7 +38,17 @@ def beat_s(state: State) -> float:
 
 
 def lead_s(state: State) -> float:
-    return 1.5 * beat_s(state) + 3 * TURN_S + 2 * min(state.journal.save_s, MAX_SAVE_S)
+    return 1.5 * beat_s(state) + 3 * state.turn_s + 2 * min(state.journal.save_s, MAX_SAVE_S)
+
+
+def presume(state: State, heard: Array, running: Array, ages_s: Array) -> None:
+    """Of workers that this leader has not timed: their draws take about as long as they have run."""
+    workers = state.workers
+    weight = PRESUMED * (workers.exposure_s.take(heard) == 0)
+    workers.ends[heard] += weight * running
+    workers.exposure_s[heard] += weight * ages_s
+    state.ends += float(weight @ running)
+    state.exposure_s += float(weight @ ages_s)
 
 
 def note(
@@ -44,6 +56,8 @@ def note(
 ) -> None:
     """By worker: the time since its last frame, and its draws' ends and running time since then."""
     workers, count = state.workers, int(ends.sum())
+    if (gap_s := now - state.heard_at) < MAX_TURN_S and len(heard) > MEMORY_DRAWS:
+        state.turn_s += (max(gap_s, TURN_S) - state.turn_s) / 8
     kept = math.exp((state.heard_at - now) / MEMORY_S - count / (state.draws.count + MEMORY_DRAWS))
     state.ends, state.exposure_s = (
         kept * state.ends + count,

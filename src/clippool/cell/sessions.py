@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Mapping
+from itertools import chain
 
 import numpy as np
 
-from clippool.cell.columns import Array, grouped, ranks, rows_for, sizes_of, where
+from clippool.cell.columns import Array, distinct, grouped, ranks, rows_for, sizes_of, where
 from clippool.cell.frames import Frames
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, CLAIMED, LISTED, NO_SEAT, OPEN, UNREAD
@@ -62,10 +63,8 @@ def _are_sound(hellos: list[Hello]) -> Array:
     are_sound = np.array([len(one.held) % HELD.itemsize == 0 for one in hellos])
     held, whose = _held(hellos)
     keys = np.sort(whose << 32 | held["seat"])
+    are_sound[whose[held["job"] == 0]] = False
     are_sound[keys[1:][keys[1:] == keys[:-1]] >> 32] = are_sound[whose[held["seat"] >= MAX_SEATS]] = False
-    for at, one in enumerate(hellos):
-        if are_sound[at] and one.held:
-            are_sound[at] = one.jobs.keys() >= set(np.frombuffer(one.held, HELD)["job"].tolist())
     return are_sound
 
 
@@ -87,10 +86,13 @@ def _claim(state: State, greeted: Array, hellos: list[Hello], now: float) -> Non
     draws, (held, whose) = state.draws, _held(hellos)
     jobs = state.jobs_of(held["job"])
     if len(doubtful := where(state.jobs.stage[jobs] != ACTIVE)):
-        for at, token in dict.fromkeys(
-            zip(whose[doubtful].tolist(), held["job"][doubtful].tolist(), strict=True)
-        ):
-            _ask_about(state, token, hellos[at].jobs[token])
+        tokens = set(distinct(held["job"][doubtful]).tolist())
+        for token in tokens:
+            state.job_row(token)
+        named = chain.from_iterable(hellos[at].jobs.items() for at in distinct(whose[doubtful]).tolist())
+        for token, job_id in dict.fromkeys(named):
+            if token in tokens:
+                _ask_about(state, token, job_id)
         jobs = state.jobs_of(held["job"])
     sizes, seats, workers = np.zeros(len(greeted), np.intp), held["seat"].astype(np.intp), greeted[whose]
     np.maximum.at(sizes, whose, seats + 1)
@@ -107,10 +109,8 @@ def _claim(state: State, greeted: Array, hellos: list[Hello], now: float) -> Non
 
 def _ask_about(state: State, token: int, job_id: str) -> None:
     """A worker may give a false id, so only the store's word on each id that was given ends the question."""
-    if job_id not in (ids := state.unread.get(token, [])) and len(ids) < MAX_IDS:
-        job = state.job_row(token)
-        if JOB_ID.fullmatch(job_id):
-            state.unread[token], state.jobs.stage[job] = [*ids, job_id], UNREAD
+    if job_id not in (ids := state.unread.get(token, [])) and len(ids) < MAX_IDS and JOB_ID.fullmatch(job_id):
+        state.unread[token], state.jobs.stage[state.job_rows[token]] = [*ids, job_id], UNREAD
 
 
 def place(state: State, links: Array, frames: Frames) -> tuple[Array, Array]:

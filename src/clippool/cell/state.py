@@ -4,8 +4,9 @@ import math
 
 import numpy as np
 
-from clippool.cell.columns import Array, rows_for, where
+from clippool.cell.columns import Array, Index, where
 from clippool.cell.eligibility import Eligibility
+from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
 from clippool.cell.tables import (
     NO_SEAT,
@@ -33,9 +34,8 @@ class State:
         self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, now)
-        self.job_rows: dict[int, int] = {}  # by token
-        self._guesses: Array = np.zeros(0, np.intp)
-        self.worker_rows: dict[int, int] = {}  # by key
+        self.job_rows = Index()  # by token
+        self.worker_rows = Index()  # by key
         self.link_rows: dict[int, int] = {}  # the workers whose sessions go on
         self.unread: dict[
             int, list[str]
@@ -49,6 +49,7 @@ class State:
         self.heard_at = -math.inf  # any worker
         self.returned_s = 0.0  # `listened_s` when a worker last came back with an earlier leader's draws
         self.lag_s = 0.0  # how late the latest frames were read
+        self.turn_s = TURN_S  # the usual gap between turns, while frames keep coming
         self.ends = self.exposure_s = 0.0  # as a worker's, for the fleet
         self.longest_s = 0.0  # the greatest age that a draw has lately had
         self.ended_shards = 0.0  # what the latest scores add up to
@@ -62,14 +63,7 @@ class State:
         return job
 
     def jobs_of(self, tokens: Array) -> Array:
-        """The row of each, or 0. Most are found by their tokens' last bits."""
-        if len(self._guesses) < self.jobs.capacity or len(self._guesses) > 16 * self.jobs.capacity:
-            self._guesses = np.zeros(4 << self.jobs.capacity.bit_length(), np.intp)
-        places = (tokens & np.uint64(len(self._guesses) - 1)).astype(np.intp)
-        rows: Array = self._guesses.take(places) % self.jobs.capacity
-        if len(missed := where(self.jobs.token.take(rows) != tokens)):
-            rows[missed] = self._guesses[places[missed]] = rows_for(self.job_rows, tokens[missed])
-        return rows
+        return self.job_rows.rows_of(tokens, self.jobs.token)
 
     def worker_row(self, key: int, runner: Runner, now: float) -> int:
         if not (worker := self.worker_rows.get(key, 0)):

@@ -107,6 +107,8 @@ class Leader:
             self._store.write(changes)
         self._answer(now)
         self.jobs.look_up_unknown()
+        for verdict in self.cell.take_convictions():
+            self._port.verdicts.find((verdict.worker, verdict.team), verdict)
         self._pace.note(self._busy_s() - busy_s)
 
     def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:
