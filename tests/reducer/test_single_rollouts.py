@@ -262,6 +262,19 @@ async def test_explaining_a_closed_jobs_shard_folds_no_other(world):
 
 
 @scenario
+async def test_explaining_a_closed_jobs_shard_shows_all_its_late_rollouts_and_no_others(world):
+    team = await Team(world).submit()
+    await team.call("cancel")
+    for shard in 1, 3:
+        await team.send(pairs([shard]))
+    for wait_s in 0, 5:  # until they are archived
+        await asyncio.sleep(wait_s)
+        found = [await team.ask(lambda one, at=at: one.reading.explain("job", at)) for at in range(4)]
+        assert [one.state for one in found] == ["missing", "late"] * 2
+        assert [one.report.n for one in found[1::2]] == [4, 4]
+
+
+@scenario
 async def test_a_ban_voids_only_the_banned_workers_rollouts(world):
     team = await Team(world).submit(task="a:b", min_coverage=0.5, close="hold")
     rollouts = [ReportedRollout("job", *at, 1, worker="w" if at[1] else "bad", team="") for at in pairs()]

@@ -68,7 +68,7 @@ class LateReads:
             return None
         if not own or not own.reports:
             return own
-        reports = of_shards(own.reports, None if fetch.shard is None else [fetch.shard])
+        reports = of_shards(own.reports, None if fetch.shard is None else self._cells_of(key, [fetch.shard]))
         if reports.size_bytes <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_blob:
             return Fetched(reports)
         packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
@@ -78,11 +78,14 @@ class LateReads:
         asked = self._asked.pop(key)
         if None in asked:
             return await self._read_own(key, None)
-        cells = [shard for shard in asked if shard is not None]
-        if facts := self._state.facts_cache.get(key):
-            layout = Layout.of(facts.spec)
-            cells = [cell for shard in cells for part in layout.parts_of_shard(shard) for cell in part]
-        return await self._read_own(key, cells)
+        return await self._read_own(key, self._cells_of(key, [one for one in asked if one is not None]))
+
+    def _cells_of(self, key: int, shards: list[int]) -> list[int]:
+        """With those of their single rollouts."""
+        if not (facts := self._state.facts_cache.get(key)):
+            return shards
+        layout = Layout.of(facts.spec)
+        return [cell for shard in shards for part in layout.parts_of_shard(shard) for cell in part]
 
     async def _read_own(self, key: int, shards: Collection[int] | None) -> Fetched | None:
         recent = [of_shards(reports, shards) for _, _, reports in by_job(self._state.late, key)]
