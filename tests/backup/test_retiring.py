@@ -13,17 +13,21 @@ from clippool.model.cluster import Node, Tuning
 from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec, key_of
 from clippool.node.backup import keeper, packs, parts, retiring
+from clippool.node.backup.closed_early import covers
 from clippool.node.backup.reach import Reach
 from clippool.node.backup.series import OPEN, Series
 from clippool.node.backup.shipper import Shipper
 from clippool.node.backup.stores import open_store
 from clippool.node.config import BackupSettings
+from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.reports.reruns import pack_failed
 from clippool.protocol.reports.values import Entry, RedoDecision
 from clippool.server.changes import Change, Cursor, Surveyed
+from clippool.storage.encoding import CheckedJob, PackedJob, pack_reports
 from tests.backup.test_series import add_job
 from tests.backup.test_writers import REPLICAS
+from tests.protocol.test_fold import single, stored
 from tests.storage.jobs import reports_of
 
 ENTRY = Entry(
@@ -131,3 +135,18 @@ def test_a_deletion_erases_only_that_job_of_the_two_with_its_id(cluster):
     cluster.writer._closed.amended.take((ENTRY.accepted_ms, KEY), Amendment(is_deleted=True))
     cluster.close()
     assert cluster.nonces() == [7]
+
+
+@pytest.mark.parametrize("uri", ["", "s3://log"])
+def test_a_result_covers_a_rollout_that_it_has_as_a_late_one(uri):
+    entry = replace(ENTRY, stored=StoredSpec.of(spec := Spec(2, 9, rollouts_per_shard=2)))
+    first, second = (single(at, uri=uri) for at in range(2))
+    counted, saved = stored(spec, [first]), pack_reports(stored(spec, [first, second]))
+    closed = conclude(Sealed(entry, counted, counted.digest(), [], Note(), "cancelled", False), 11)
+
+    def is_covered(late):
+        kept = pack_reports(stored(spec, late).with_uris_in_sources())
+        result = CheckedJob(closed, PackedJob(b"", pack_reports(counted), kept))
+        return covers(result, entry, [packs.Piece(KEY, entry.nonce, "reports", "", 0, 1, saved)])
+
+    assert is_covered([second]) and not is_covered([]) and not is_covered([replace(second, uri="other")])

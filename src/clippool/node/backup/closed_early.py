@@ -45,7 +45,8 @@ def covers(result: CheckedJob, entry: Entry, pieces: list[Piece]) -> bool:
         if (shared := _shared_redos(own, closed))[0] < shared[1]:
             return False
         for some in _late_in(entry, own, closed, counted, shared[0]):
-            lacked = some.array["shard"][~np.isin(_hashes(some), held)]
+            rest = some.where(~np.isin(_hashes(some), held)).with_uris_in_sources()  # as late rollouts are
+            lacked = rest.array["shard"][~np.isin(_hashes(rest), held)]
             # A list of lost draws gives way to a longer one, and to its rollout's score.
             are_open = ~np.isin(lacked, cells) & ~are_whole[shards_of_cells(layout, lacked)]
             if ((lacked < layout.losses_from) | are_open).any():
