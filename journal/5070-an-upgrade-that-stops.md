@@ -28,12 +28,11 @@ Old releases are now compiled to bytecode once. Where `PYTHONDONTWRITEBYTECODE` 
 | Rolling under load from each of 0.9 to 0.14 | A kill under load from 0.9, 0.10, 0.14 and 0.15, with the same checks of saved reports and bytes. The fixtures cover every release. |
 | `test_a_job_from_before_keeps_its_meaning...`, `test_only_a_job_from_after_the_last_nodes_upgrade...` | `test_a_job_of_0_9_keeps_its_meaning` |
 | `test_the_old_release_gets_no_vote...` | `test_an_old_program_that_starts_late...` |
-| `deploy/test_held_upgrade.py` | The hold in `test_rolling.py`. One node goes back, where all three did, and it has no TLS. |
+| `deploy/test_held_upgrade.py` and `test_going_back.py`, from 0.9 | The same, from this release to the next |
 | Certificates of 0.9 through a rolling upgrade | The same after a stop |
 
 These were deleted, since they checked only a mixed cluster:
 
-- `test_going_back.py`
 - `test_a_restore_loads_no_job_that_a_running_node_cannot_read`
 - `test_release_0_9_reads_a_result_with_a_rerun_from_a_held_upgrade`
 - `test_the_checkers_reporters_run_on_the_old_sdk`

@@ -3,12 +3,25 @@
 import numpy as np
 import pytest
 
-from clippool.model.provenance import RETRIED, Provenance, source_key, worker_of
+from clippool.model.provenance import (
+    RETRIED,
+    LostDraw,
+    Provenance,
+    pack_scores,
+    pack_seconds,
+    source_key,
+    worker_of,
+)
 from clippool.model.spec import Spec
+from clippool.pooling.provenances import Provenances
 from clippool.protocol.reports.sources import for_pooling
 from clippool.protocol.reports.values import Reports, row_dtype
 
-TOLD = [Provenance(worker, lost=(RETRIED,)) for worker in ("a", "only here", "")]
+TOLD = [
+    Provenance("a", lost=(RETRIED,)),
+    Provenance("only here", lost=(LostDraw(1, "preempted", 2.0),), seconds=pack_seconds([3.0, 4.0])),
+    Provenance("", ("helper",), lost=(LostDraw(0, "error", 5.0),), scores=pack_scores([1.0, 0.0])),
+]
 SILENT = Provenance("b", lost=())
 SOURCES = ["", "a", "b", SILENT, *TOLD]
 
@@ -24,5 +37,8 @@ def test_any_mix_of_names_and_provenances(own):
     assert list(map(name_of, rows["worker"].tolist())) == workers
     if any(one in TOLD for one in own):
         assert provenance.lost.sizes.tolist() == [one in TOLD for one in own]
+        for at, one in enumerate(own):
+            alone = Provenances.of([None if isinstance(one, str) else one])
+            assert provenance.only([at]).fingerprint() == alone.fingerprint()
     else:
         assert provenance is None
