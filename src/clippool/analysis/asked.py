@@ -9,6 +9,7 @@ import os
 import re
 import struct
 import zlib
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -36,6 +37,7 @@ MAX_READ = 200  # of a job's texts, that are compared word by word
 _SHORTEST_CUT = 900  # characters. An archive's summary of a sample has at least so many of a long text
 _KEPT_WORDS, _TELLING_WORDS = 4, 5
 _HALF = 16  # a mark's halves are from the whole text, and from its least word
+_TASK = np.dtype("<u2")
 _DESCRIPTION = struct.Struct(f"<6s{_KEPT_WORDS}H")
 
 
@@ -48,6 +50,8 @@ class _Param(msgspec.Struct, omit_defaults=True):
     stride: int = 1  # a power of 2, so that jobs of any two sizes have marks in common
     may_vary: bool = False  # another job may have other keys for the same samples, as by their metadata
     is_of_log: bool = False  # the spec was printed from one, and has no `samples`
+    tasks: bytes = b""  # of a log of several: each shard's, as compressed `_TASK`s
+    pictures: bytes = b""  # of a log: a hash of those of each shard that `stride` picks, or 0
 
 
 class Asked(NamedTuple):
@@ -63,6 +67,8 @@ class Asked(NamedTuple):
     may_vary: bool = False  # a job's, as in `_Param`, like the next
     is_of_log: bool = False
     counted_to: float = 0  # no default id is higher. A run may have only some of them
+    tasks: Sequence[int] = ()  # by shard, if there are several. Each has its own prompt, and its own count
+    pictures: Mapping[int, int] = {}  # of a job that stores a log, by shard
 
     def is_surely(self, other: "Asked") -> bool:
         """Whether two jobs show that each of their shards asked the same."""
@@ -83,7 +89,7 @@ class Asked(NamedTuple):
 
     def described(self, suites: tuple[str, ...], has_own_ids: bool, *, is_log: bool = False) -> object:
         """For a job's `params`. The least hashes of two texts' words agree as often as their words do."""
-        words, keys = _OwnWords(self.texts), self.keys.tolist() if len(set(self.texts)) > 1 else []
+        words, keys = _OwnWords(self), self.keys.tolist() if len(set(self.texts)) > 1 else []
         parts = [
             _DESCRIPTION.pack(key.to_bytes(6), *words.least(at))
             for at, key in enumerate(keys[:MAX_DESCRIBED])
@@ -91,17 +97,28 @@ class Asked(NamedTuple):
         digest = key_of(str(keys)) >> KEY_SHIFT if 2 * len(set(self.texts)) > len(self.texts) else 0
         may_vary = self.rests_on_metadata or (is_log and any(map(_has_other_key_in_job, self.texts)))
         param = _Param(suites, b"".join(parts), digest, has_own_ids, may_vary=may_vary, is_of_log=is_log)
-        if len(keys) > MAX_DESCRIBED and not has_own_ids:
+        if self.tasks:
+            param.tasks = zlib.compress(np.array(self.tasks).astype(_TASK).tobytes())
+        if keys and not has_own_ids:
             param.stride = 2 ** ((len(keys) - 1) // MAX_MARKS).bit_length()
-            param.marks = bytes(self.marks_at(range(0, len(keys), param.stride)).values())
+            marked = _marked(len(keys), self.tasks, param.stride)
+            if len(keys) > MAX_DESCRIBED:
+                param.marks = bytes(self.marks_at(marked).values())
+            if is_log and any(pictures := bytes(map(self.picture_at, marked))):
+                param.pictures = pictures
         return msgspec.json.decode(msgspec.json.encode(param))
 
     def marks_at(self, shards: Iterable[int]) -> Mapping[int, int]:
         """By shard. A job has only those that it was submitted with."""
         if self.fingerprint:
             return self.marks
-        words = _OwnWords(self.texts)
+        words = _OwnWords(self)
         return {at: self.keys.item(at) % _HALF * _HALF + words.least(at)[0] % _HALF for at in shards}
+
+    def picture_at(self, shard: int) -> int:
+        """One byte for a shard's pictures, as a log hashes them. 0 is none, or not known."""
+        media = _media_of(self.texts[shard])
+        return key_of(media) % 255 + 1 if media else self.pictures.get(shard, 0)
 
     @classmethod
     def of_job(cls, spec: Spec) -> "Asked | None":
@@ -118,10 +135,25 @@ class Asked(NamedTuple):
         texts: list[str | Words] = [""] * spec.shards
         for shard, (key, *words) in enumerate(described[: spec.shards]):
             keys[shard], texts[shard] = int.from_bytes(key), Words(words) - {0}
-        marks = {at * param.stride: mark for at, mark in enumerate(param.marks)}
+        tasks = _tasks_in(param, spec.shards)
+        marked = _marked(spec.shards, tasks, max(param.stride, 1))
+        marks, pictures = (dict(zip(marked, one, strict=False)) for one in (param.marks, param.pictures))
         found = cls(keys, texts, str(samples), param.suites, param.digest, param.has_own_ids, marks)
         counted_to = math.inf if described and not param.has_own_ids else 0
-        return found._replace(may_vary=param.may_vary, is_of_log=param.is_of_log, counted_to=counted_to)
+        found = found._replace(may_vary=param.may_vary, is_of_log=param.is_of_log, counted_to=counted_to)
+        return found._replace(tasks=tasks, pictures=pictures)
+
+
+def _tasks_in(param: _Param, shards: int) -> Sequence[int]:
+    with suppress(zlib.error):
+        if len(data := zlib.decompressobj().decompress(param.tasks, size := shards * _TASK.itemsize)) == size:
+            return tuple(np.frombuffer(data, _TASK).tolist())
+    return ()
+
+
+def _marked(shards: int, tasks: Sequence[int], stride: int) -> Sequence[int]:
+    """Several tasks' shards alternate, so a stride through them as they are could miss a whole task."""
+    return (sorted(range(shards), key=tasks.__getitem__) if tasks else range(shards))[::stride]
 
 
 def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
@@ -129,25 +161,42 @@ def are_other_questions(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> bool:
     if a.has_own_ids or b.has_own_ids:
         return False
     at = at[0][order := at[0].argsort()], at[1][order]
+    task = np.array(a.tasks)[at[0]] if a.tasks else np.array(b.tasks)[at[1]] if b.tasks else 0 * at[0]
+    words = _OwnWords(a), _OwnWords(b)
+    found = [_words_differ(a, b, (at[0][task == one], at[1][task == one]), words) for one in np.unique(task)]
+    if any(one is not None for one in found):
+        return any(found)
+    unlike = _with_unlike_keys(a, b, at)
+    changed = _some_rows([(x, y) for x, y in unlike if a.texts[x] and b.texts[y]])
+    if a.fingerprint and b.fingerprint and not any(one.is_of_log and one.may_vary for one in (a, b)):
+        sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
+        return bool(changed) or (bool(unlike) and len(sizes) == 1 and a.fingerprint != b.fingerprint)
+    if not (a.fingerprint or b.fingerprint):
+        return any(_media_of(a.texts[x]) != _media_of(b.texts[y]) for x, y in changed)
+    # A connector's job hashes pictures in another way than a log, so it has none here.
+    pictures = ((a.picture_at(x), b.picture_at(y)) for x, y in unlike)
+    return any(first and second and first != second for first, second in pictures)
+
+
+def _with_unlike_keys(a: Asked, b: Asked, at: tuple[Ints, Ints]) -> list[tuple[int, int]]:
     i, j = (one[a.keys[at[0]] != b.keys[at[1]]].tolist() for one in at)
-    differing = [(x, y) for x, y in zip(i, j, strict=True) if "" not in (a.texts[x], b.texts[y])]
+    return list(zip(i, j, strict=True))
+
+
+def _words_differ(
+    a: Asked, b: Asked, at: tuple[Ints, Ints], own_words: tuple["_OwnWords", "_OwnWords"]
+) -> bool | None:
+    """For pairs of shards of one task. None if their words and marks do not tell."""
+    differing = [(x, y) for x, y in _with_unlike_keys(a, b, at) if "" not in (a.texts[x], b.texts[y])]
     changed = _some_rows([(x, y) for x, y in differing if a.texts[x] and b.texts[y]])
     if _marks_differ(a, b, at, is_reworded=bool(changed)):
         return True
-    first, second = _OwnWords(a.texts), _OwnWords(b.texts)
-    read = _some_rows(differing)
+    (first, second), read = own_words, _some_rows(differing)
     wordless = [_may_ask_the_same(a, b, x, y) for x, y in read if not (first.of(x) and second.of(y))]
     if 2 * len(wordless) > len(read) and _most_unlike_in_a_row(wordless) >= UNLIKE_TEXTS:
         return True
-    if words := [pair for x, y in changed if all(pair := (first.of(x), second.of(y)))]:
-        return _are_unlike(words)
-    if a.fingerprint and b.fingerprint and not any(one.is_of_log and one.may_vary for one in (a, b)):
-        sizes = {one.fingerprint.partition(":")[0] for one in (a, b)}
-        return bool(changed) or (bool(i) and len(sizes) == 1 and a.fingerprint != b.fingerprint)
-    # A job and a log hash their pictures in different ways.
-    return not (a.fingerprint or b.fingerprint) and any(
-        _media_of(a.texts[x]) != _media_of(b.texts[y]) for x, y in changed
-    )
+    words = [pair for x, y in changed if all(pair := (first.of(x), second.of(y)))]
+    return _are_unlike(words) if words else None
 
 
 def _may_ask_the_same(a: Asked, b: Asked, x: int, y: int) -> bool:
@@ -232,16 +281,25 @@ def _most_unlike_in_a_row(are_alike: list[bool], row: int = ROW) -> int:
 
 
 class _OwnWords:
-    """A task's words, less its prompt's. Those are in most of a job's tasks, or in three in a row."""
+    """A sample's words, less its prompt's. Those are in most of its task's samples, or in three in a row."""
 
-    def __init__(self, texts: Sequence[str | Words]) -> None:
-        self._texts, self._words, self._usual = texts, cache(self._words_at), cache(self._usual_words)
+    def __init__(self, asked: Asked) -> None:
+        self._texts, self._tasks = asked.texts, asked.tasks
+        self._words, self._usual = cache(self._words_at), cache(self._usual_words)
+        self._shards_of = cache(self._shards_of_task)
 
     def of(self, at: int, cut: int | None = None) -> Words:
-        words, prompts = self._words(at, cut), [self._usual(cut)]
-        for first in range(max(at - 2, 0), min(at + 1, len(self._texts) - 2)):
-            prompts.append(Words.intersection(*(self._words(one, cut) for one in range(first, first + 3))))
+        task = self._tasks[at] if self._tasks else 0
+        place = bisect_left(shards := self._shards_of(task), at)
+        words, prompts = self._words(at, cut), [self._usual(task, cut)]
+        for first in range(max(place - 2, 0), min(place + 1, len(shards) - 2)):
+            prompts.append(Words.intersection(*(self._words(one, cut) for one in shards[first : first + 3])))
         return words.difference(*prompts)
+
+    def _shards_of_task(self, task: int) -> Sequence[int]:
+        if not self._tasks:
+            return range(len(self._texts))
+        return [shard for shard, own in enumerate(self._tasks) if own == task]
 
     def least(self, at: int) -> list[int]:
         """If it can, from only as much of the text as any log has."""
@@ -254,8 +312,8 @@ class _OwnWords:
         words = re.findall(r"\w+", text[:cut].casefold())[: -1 if cut and len(text) > cut else None]
         return Words(zlib.crc32(word.encode()) % 65535 + 1 for word in words)
 
-    def _usual_words(self, cut: int | None) -> Words:
-        read = _some(range(len(self._texts)))
+    def _usual_words(self, task: int, cut: int | None) -> Words:
+        read = _some(self._shards_of(task))
         counts = Counter(word for at in read for word in self._words(at, cut))
         return Words(word for word, count in counts.items() if 2 * count > len(read))
 

@@ -22,20 +22,18 @@ def asked_in(reports: FileReports, by_row: list[str]) -> Asked:
             name = reports.names[shard] if reports.names and in_suite[text, suite] > 1 else ""
             keys[shard] = key_of(ascii((text, suite * (in_all[text] > in_suite[text, suite]), name)))
     texts = [asked.get(shard, ("",))[0] for shard in range(reports.shards)]
-    return Asked((keys >> KEY_SHIFT).astype(np.int64), texts, counted_to=own.table.dataset_size)
+    found = Asked((keys >> KEY_SHIFT).astype(np.int64), texts, counted_to=own.table.dataset_size)
+    if len(own.table.reducers) < 2:
+        return found
+    tasks = np.zeros(reports.shards, np.int64)
+    tasks[own.shard[own.shard >= 0]] = own.scope.code[own.shard >= 0]
+    return found._replace(tasks=tuple(tasks.tolist()))
 
 
 def params_for(reports: FileReports, suites: tuple[str, ...]) -> dict[str, object]:
-    """What a comparison needs of such a job, if its ids may only count the samples.
-
-    Several tasks' shards alternate, which would make their prompts pass for the samples' own words.
-    """
+    """What a comparison needs of such a job, if its ids may only count the samples."""
     ids = [name.rpartition("/")[2] for name in reports.names or ()]
-    if (
-        len(reports.rollouts.table.reducers) > 1
-        or not any(map(str.isdecimal, ids))
-        or not (asked := _of_log(reports))
-    ):
+    if not any(map(str.isdecimal, ids)) or not (asked := _of_log(reports)):
         return {}
     has_own_ids = not all(id.isdecimal() and 0 < int(id) <= max(asked.counted_to, len(ids)) for id in ids)
     return {ADDED: {PARAM: asked.described(suites, has_own_ids, is_log=True)}}
