@@ -15,9 +15,9 @@ needs_chromium = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium on PATH
 expect.set_options(timeout=60_000)
 
 
-def launch(playwright, *arguments):
+def launch(playwright, *arguments, **options):
     return playwright.chromium.launch(
-        executable_path=CHROMIUM, args=["--disable-gpu", "--disable-quic", *arguments]
+        executable_path=CHROMIUM, args=["--disable-gpu", "--disable-quic", *arguments], **options
     )
 
 

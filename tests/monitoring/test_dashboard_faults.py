@@ -13,7 +13,9 @@ from playwright.sync_api import expect, sync_playwright
 import clippool
 from clippool.node import config
 from clippool.node.local import LocalCluster
+from tests.commands import run
 from tests.monitoring.browsing import finish, launch, needs_chromium, region, sign_in, strict_page
+from tests.node.harness import eventually
 
 pytestmark = [pytest.mark.integration, needs_chromium]
 
@@ -66,6 +68,31 @@ def test_the_loss_of_the_serving_node_shows_and_another_is_offered(tls, fault):
     page.get_by_label("Read token").fill(cluster.tokens["read"])
     page.keyboard.press("Enter")
     expect(page.locator("#health")).to_have_text("2 of 3 nodes healthy")
+    if fault == "pause":
+        cluster.resume(cluster.names[0])
+        page.get_by_role("button", name="Sign out").click()
+        page.go_back()
+        assert page.url.startswith(cluster.urls[0])
+        expect(page.get_by_label("Read token")).to_be_visible()
+
+
+def test_a_team_sees_which_nodes_are_down_once_its_token_cannot_be_confirmed(tls):
+    cluster, page = tls
+    token = run("cluster", "token", "add", cluster.dir, "red")[1].strip()
+    headers, url = {"Authorization": f"Bearer {token}"}, f"{cluster.urls[0]}/v1/cluster"
+    page.goto(cluster.urls[0])
+    eventually(
+        lambda: page.evaluate("async ([url, headers]) => (await fetch(url, { headers })).ok", [url, headers])
+    )
+    sign_in(page, cluster, token=token)
+    expect(page.locator("#health")).to_have_text("3 of 3 nodes healthy")
+    cluster.pause(*cluster.names[1:])
+    expect(page.get_by_role("alert")).to_contain_text("cannot confirm")
+    expect(page.locator("#health .bad")).to_have_text("This node is cut off")
+    expect(region(page, "Nodes").locator(".badge")).to_have_text(["unknown", "down", "down"])
+    expect(page.get_by_role("link", name="Open on")).to_have_count(0)
+    cluster.resume(*cluster.names[1:])
+    expect(page.locator("#health")).to_have_text("3 of 3 nodes healthy")
 
 
 def test_with_no_quorum_a_banned_worker_stays_listed_under_a_warning(tls):

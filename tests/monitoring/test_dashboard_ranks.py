@@ -119,7 +119,7 @@ def test_a_rerun_a_lone_job_and_jobs_of_one_shard(page, cluster, client, name):
             reporter.report_scores(job.id, 0, [at])
         job.result(60)
     sign_in(page, cluster, f"rank?search={name}")
-    expect(region(page, "Rank jobs")).to_contain_text("Left out: 1 job")
+    expect(region(page, "Rank jobs")).to_contain_text("6 final jobs")
     leads = region(page, "The best on each")
     expect(leads.locator(".badge")).to_have_text(["unproven", "no rival", "unproven"])
     leads.get_by_role("link").first.click()
@@ -134,7 +134,7 @@ def test_jobs_of_different_sizes_get_a_warning(page, cluster, client, name):
             reporter.report_many(job.id, range(shards), np.linspace(0, 1, shards), 80, 20)
         job.result(60)
     sign_in(page, cluster, f"rank?search={name}")
-    expect(page.locator(".warning")).to_contain_text("different numbers of tasks")
+    expect(page.locator(".warning")).to_contain_text("have 20 to 30 tasks")
 
 
 def test_an_answer_is_only_for_those_who_may_read_all_of_its_jobs(cluster, sweep, name, ask):

@@ -40,7 +40,13 @@ def test_jobs_meet_only_on_the_same_benchmark(page, cluster, client, name):
             level, labels = gain + 0.5 * (benchmark == "easy"), {"benchmark": benchmark, "seed": seed}
             score(client, f"{name}-{model}-{benchmark}-{seed}", level, model=model, **labels)
     sign_in(page, cluster, f"rank?search={name}")
+    expect(leaders(page)).to_contain_text(["good"] * 2)
+    page.get_by_label("Split by").select_option("seed")
+    page.get_by_role("button", name="Rank", exact=True).click()
     expect(leaders(page)).to_have_text(["good"] * 6)
+    page.goto(f"{cluster.urls[0]}/#/rank?search={name}&columns=seed")
+    expect(page.get_by_text("differ in benchmark")).to_be_visible()
+    expect(leaders(page)).to_have_text([""] * 3)
 
 
 def test_a_model_does_not_lead_by_a_benchmark_that_its_rival_never_ran(page, cluster, client, name):
@@ -52,7 +58,8 @@ def test_a_model_does_not_lead_by_a_benchmark_that_its_rival_never_ran(page, clu
 
 
 @pytest.mark.parametrize(
-    ("label", "query", "seeds"), [("benchmark", "", "01"), ("suite", "&columns=suite", "0")]
+    ("label", "query", "seeds"),
+    [("benchmark", "&columns=benchmark&split=seed", "01"), ("suite", "&columns=suite", "0")],
 )
 def test_an_incidental_label_does_not_part_rivals(page, cluster, client, name, label, query, seeds):
     for (model, level), on, seed in product([("good", 0.8), ("poor", 0.3), ("bad", 0.1)], "xy", seeds):
@@ -66,7 +73,7 @@ def test_one_benchmarks_seeds_do_not_leave_out_another(page, cluster, client, na
     runs = [{"benchmark": "x", "seed": "0"}, {"benchmark": "x", "seed": "1"}, {"benchmark": "y"}]
     for (model, level), (at, labels) in product([("good", 0.8), ("poor", 0.3)], enumerate(runs)):
         score(client, f"{name}-{model}-{at}", level, model=model, **labels)
-    sign_in(page, cluster, f"rank?search={name}")
+    sign_in(page, cluster, f"rank?search={name}&columns=benchmark&split=seed")
     expect(region(page, "The best on each").locator("[data-label=On]")).to_contain_text(
         ["x, 0", "x, 1", "y, no seed"]
     )
@@ -112,12 +119,12 @@ def test_no_leader_is_named_until_the_benchmarks_label_is_known(page, cluster, c
     expect(leaders(page)).to_have_text(best.split())
 
 
-@pytest.mark.parametrize(("rows", "suites"), [("model", "xy"), ("agent", "x")])
-def test_jobs_that_differ_only_in_their_row_have_a_leader(page, cluster, client, name, rows, suites):
-    for (model, level), suite in product([("good", 0.8), ("poor", 0.3)], suites):
-        score(client, f"{name}-{suite}-{model}", level, suite=suite, **{rows: model})
+@pytest.mark.parametrize("rows", ["model", "agent"])
+def test_jobs_that_differ_only_in_their_row_have_a_leader(page, cluster, client, name, rows):
+    for model, level in ("good", 0.8), ("poor", 0.3):
+        score(client, f"{name}-{model}", level, suite="x", **{rows: model})
     sign_in(page, cluster, f"rank?search={name}")
-    expect(leaders(page)).to_contain_text(["good"] * len(suites))
+    expect(leaders(page)).to_contain_text(["good"])
 
 
 def test_an_incomplete_job_is_named_as_left_out(page, cluster, client, name):

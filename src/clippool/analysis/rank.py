@@ -6,7 +6,6 @@ from collections.abc import Collection, Sequence
 from itertools import combinations
 from typing import Any
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -14,83 +13,16 @@ from clippool.analysis.compare import Difference, check_same_reducer, comparison
 from clippool.analysis.evaluation import Evaluation, judge_on_spare_cores
 from clippool.analysis.figures import in_groups_of
 from clippool.analysis.pairing import check_same_scale
+from clippool.analysis.ranking import Ranking, Standing, lead_of
 from clippool.analysis.screen import screen
 from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
+from clippool.model.choosing import MAX_JOBS, Part, Split, Values, split
 from clippool.model.errors import Conflict, Invalid
+from clippool.model.job import JobSummary
 from clippool.model.spare_cores import map_on_spare_cores
 
-MAX_JOBS = 500
 FEW_JOBS = 15  # of so many, every pair is compared in full
 PAIR_S, TASK_S = 2e-3, 1e-6  # about what a full comparison takes, and what each task adds
-
-Values = tuple[str, ...]  # of the labels that jobs are ranked within
-
-
-class Standing(msgspec.Struct, frozen=True, kw_only=True):
-    """One job in one table. Its true rank is from `best` to `worst`, where 1 is the best."""
-
-    job: str
-    estimate: float
-    stderr: float
-    interval: tuple[float, float]
-    best: int
-    worst: int
-    beats: list[str]
-    tasks: int = 0  # that it planned
-    labels: dict[str, str] = {}
-
-    @property
-    def ranks(self) -> str:
-        return f"{self.best}" if self.best == self.worst else f"{self.best}-{self.worst}"
-
-
-class Ranking(msgspec.Struct, frozen=True, kw_only=True):
-    """Tables with the best estimate first. With 95% confidence, all of their ranges hold at once."""
-
-    metric: str | None = None
-    overall: list[Standing] = []
-    by_group: dict[str, list[Standing]] = {}
-    by_label: dict[str, "Ranking"] = {}  # in place of the rest, if the jobs were ranked within a label
-    lower_is_better: bool = False
-    lacking_metric: list[str] = []  # what `by_label` leaves out, since none of its jobs has the metric
-
-    def tables(self) -> list[tuple[str, list[Standing]]]:
-        return [(title, table) for title, table, _ in self.leads()]
-
-    def leads(self, title: str = "") -> list[tuple[str, list[Standing], str]]:
-        """Each table with its title, and a sentence on who leads it and which way it ranks."""
-        own = [(title or "overall", self.overall)] if self.overall else []
-        own += [(f"{title} group {name}".lstrip(), table) for name, table in self.by_group.items()]
-        way = "lowest" if self.lower_is_better else "highest"
-        found = [(name, table, f"{lead_of(table)} ({way} first)") for name, table in own]
-        return found + [one for value, part in self.by_label.items() for one in part.leads(value)]
-
-    def rows(self) -> list[dict[str, Any]]:
-        """Every table's standings, as `pandas.DataFrame` takes them."""
-        return [{"table": name} | msgspec.structs.asdict(one) for name, own in self.tables() for one in own]
-
-    def __str__(self) -> str:
-        return "\n".join(
-            f"{title}: {'. '.join(filter(None, [lead, warning_of(table)]))}"
-            + "".join(f"\n  {one.ranks:<7} {one.job}  {one.estimate:.4g}" for one in table)
-            for title, table, lead in self.leads()
-        )
-
-
-def lead_of(table: list[Standing]) -> str:
-    first = [one for one in table if one.best == 1]
-    if len(first) == 1:
-        return f"{first[0].job} is best"
-    return f"no clear best, since any of {len(first) or len(table)} may be"
-
-
-def warning_of(table: list[Standing]) -> str | None:
-    if len(sizes := {one.tasks for one in table}) < 2:
-        return None
-    return (
-        f"These jobs have {min(sizes):,} to {max(sizes):,} tasks, so their estimates do not compare. "
-        "A pair that can be paired is tested only on the tasks that both have."
-    )
 
 
 def rank(
@@ -100,53 +32,50 @@ def rank(
     lower_is_better: bool | Collection[str] = False,
     within: str | Sequence[str] | None = None,
     paired: bool = True,
+    found: Sequence[JobSummary] = (),
 ) -> Ranking:
     """Rank jobs overall and in each group. With `within`, only those that agree on those labels meet.
 
     `lower_is_better` holds for all of them, or lists the labels' values that it holds for.
+    `found` is every job of the search that gave these, if one did: see `choosing.split`.
     """
     if not 2 <= len(jobs) <= MAX_JOBS:
         raise Invalid(f"a ranking takes 2 to {MAX_JOBS} jobs, and has {len(jobs)}")
     name, times = Counter(one.job.id for one in jobs).most_common(1)[0]
     if times > 1:
         raise Invalid(f"{name} is given {times} times")
-    parts = _parts(jobs, [within] if isinstance(within, str) else within or ())
-    ways = _ways(parts, lower_is_better)
-    if () in parts:
-        return _ranking(jobs, metric, ways[()], paired, LEVEL)
+    how, by_id = split_of(jobs, within, found), {one.job.id: one for one in jobs}
+    parts = {at: [by_id[job] for job in part.jobs] for at, part in how.parts.items()}
+    ways = _ways(how, lower_is_better)
     having = [at for at, own in parts.items() if any(metric in (one.job.spec.metrics or ()) for one in own)]
     ranked = having or list(parts)
-    return Ranking(
-        by_label={
-            ", ".join(at): _ranking(parts[at], metric, ways[at], paired, LEVEL / len(ranked)) for at in ranked
-        },
-        lacking_metric=[", ".join(at) for at in parts if at not in ranked],
-    )
+    by_label = {
+        ", ".join(at): _ranking(parts[at], how.parts[at], metric, ways[at], paired, LEVEL / len(ranked))
+        for at in ranked
+    }
+    if not how.within:
+        return replace(by_label.popitem()[1], left_out=how.left_out)
+    lacking = [", ".join(at) for at in parts if at not in ranked]
+    return Ranking(by_label=by_label, lacking_metric=lacking, within=how.within, left_out=how.left_out)
 
 
-def _parts(jobs: Sequence[Evaluation], names: Sequence[str]) -> dict[Values, list[Evaluation]]:
-    """Jobs that lack a later label, as when only one benchmark has seeds, meet each other."""
-    parts: dict[Values, list[Evaluation]] = {}
-    optional = {name for one in jobs for name in one.job.spec.labels or {} if name in names[1:]}
-    for one in jobs:
-        labels = {name: f"no {name}" for name in optional} | dict(one.job.spec.labels or {})
-        if lacking := [name for name in names if name not in labels]:
-            raise Invalid(f"{one.job.id} has no label {lacking[0]!r}")
-        parts.setdefault(tuple(labels[name] for name in names), []).append(one)
-    return {at: parts[at] for at in sorted(parts)}
+def split_of(
+    jobs: Sequence[Evaluation], within: str | Sequence[str] | None, found: Sequence[JobSummary]
+) -> Split:
+    return split({one.job.id: one.job.spec.labels or {} for one in jobs}, within, found)
 
 
-def _ways(parts: Collection[Values], lower_is_better: bool | Collection[str]) -> dict[Values, int]:
+def _ways(how: Split, lower_is_better: bool | Collection[str]) -> dict[Values, int]:
     """For each part, 1 if its highest estimate is the best, and else -1."""
     if not isinstance(lower_is_better, Collection):
-        return dict.fromkeys(parts, -1 if lower_is_better else 1)
+        return dict.fromkeys(how.parts, -1 if lower_is_better else 1)
     lower = {lower_is_better} if isinstance(lower_is_better, str) else set(lower_is_better)
-    names = {at: {*at, ", ".join(at)} for at in parts}
+    names = {at: part.names for at, part in how.parts.items()}
     if unknown := lower.difference(*names.values()):
         raise Invalid(
             f"lower cannot be better in {min(unknown)!r}: the jobs are not ranked within that value"
         )
-    return {at: -1 if names[at] & lower else 1 for at in parts}
+    return {at: -1 if names[at] & lower else 1 for at in names}
 
 
 def _shared_metric(jobs: Sequence[Evaluation]) -> str | None:
@@ -160,7 +89,9 @@ def _shared_metric(jobs: Sequence[Evaluation]) -> str | None:
     raise Conflict("the jobs have no metric in common")
 
 
-def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: bool, level: float) -> Ranking:
+def _ranking(
+    jobs: Sequence[Evaluation], part: Part, metric: str | None, way: int, paired: bool, level: float
+) -> Ranking:
     metric, jobs = metric or _shared_metric(jobs), sorted(jobs, key=lambda one: one.job.id)
     for one in jobs:
         one.place_of(metric)
@@ -197,12 +128,21 @@ def _ranking(jobs: Sequence[Evaluation], metric: str | None, way: int, paired: b
                 beats=[jobs[other].job.id for other in known if wins[at, job, other]],
                 tasks=sizes[job][groups[at]] if at >= 0 else jobs[job].job.spec.shards,
                 labels=jobs[job].job.spec.labels or {},
+                owner=jobs[job].job.owner,
             )
             for job in known
         ]
 
     by_group = {name: table(at, [one.get(name) for one in in_groups]) for at, name in enumerate(groups)}
-    return Ranking(metric=metric, overall=table(-1, results), by_group=by_group, lower_is_better=way < 0)
+    return Ranking(
+        metric=metric,
+        overall=(overall := table(-1, results)),
+        by_group=by_group,
+        lower_is_better=way < 0,
+        lead=lead_of(overall, part),
+        group_leads={name: lead_of(own, part) for name, own in by_group.items()},
+        absent=part.absent,
+    )
 
 
 def _least_p(found: Difference, first: int, second: int) -> float:

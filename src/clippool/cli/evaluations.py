@@ -70,14 +70,12 @@ class Reader:
         if value_range:
             check_value_range(value_range)
 
-    def read(
-        self, names: Sequence[str], labels: dict[str, str] | None = None, **parts: bool
-    ) -> "list[Evaluation]":
-        """In the order of the names, and then the other jobs with these labels."""
+    def read(self, names: Sequence[str], more_jobs: Sequence[str] = (), **parts: bool) -> "list[Evaluation]":
+        """In the order of the names, and then the jobs with these other ids."""
         jobs = {}
-        if (ids := [name for name in names if not is_path(name)]) or labels:
+        if (ids := [name for name in names if not is_path(name)]) or more_jobs:
             with clippool.Client() as client:
-                fetched = client.evaluations(ids, labels=labels, **parts)
+                fetched = client.evaluations([*ids, *more_jobs], labels=None, **parts)
             jobs = {one.job.id: one for one in fetched}
         paths = [name for name in names if name not in ids]
         by_path = iter(self._in_files(paths) if paths else ())
@@ -85,7 +83,7 @@ class Reader:
         return found + [one for name, one in jobs.items() if name not in ids]
 
     def read_two(self, names: Sequence[str], baseline: str | None, **parts: bool) -> "list[Evaluation]":
-        if len(found := self.read(names, None, **parts)) != 2:
+        if len(found := self.read(names, (), **parts)) != 2:
             given = render.some([one.job.id for one in found])
             raise typer.BadParameter(f"it takes two, and has {len(found)}: {given}", param_hint="A B")
         if baseline not in (None, *(ids := [one.job.id for one in found])):

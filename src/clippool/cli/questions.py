@@ -13,6 +13,7 @@ from clippool.cli.evaluations import Baseline, LowerIsBetter, Reader, Two, Unpai
 from clippool.cli.figures import figures
 from clippool.cli.options import AsJson
 from clippool.cli.parsing import labels_in
+from clippool.model.choosing import chosen
 from clippool.model.shardset import ShardSet
 
 
@@ -32,7 +33,10 @@ def rank(
     ] = None,
     within: Annotated[
         list[str] | None,
-        typer.Option(metavar="LABEL", help="Rank the jobs for each value of this label apart."),
+        typer.Option(
+            metavar="LABEL",
+            help="Rank the jobs for each value of this label apart. With --label alone, it is benchmark.",
+        ),
     ] = None,
     lower_is_better: LowerIsBetter = False,
     lower_in: Annotated[
@@ -42,24 +46,30 @@ def rank(
     as_json: AsJson = False,
 ) -> None:
     """Give each job's estimate and the range of its rank, overall and in each group."""
-    from clippool.analysis.rank import warning_of
-
-    jobs = reader.read(names or (), labels_in(label or []))
+    listed = []
+    if labels := labels_in(label or []):
+        with clippool.Client() as client:
+            listed = client.jobs_to_rank(labels)
     found = clippool.rank(
-        jobs,
+        reader.read(names or (), chosen(listed)),
         metric=reader.metric,
         lower_is_better=lower_is_better or lower_in or False,
-        within=within,
+        within=within or None,
         paired=not unpaired,
+        found=listed,
     )
     if as_json:
         render.print_json(found)
         return
+    if unlabelled := [one.job for one in found.left_out if one.why == "unlabelled"]:
+        render.say(f"Not ranked, for lack of the label that names their table: {render.some(unlabelled)}")
+    if any(one.lead and one.lead.verdict == "unknown" for one in (found, *found.by_label.values())):
+        render.say("Give --within the label that names the benchmark, or '' if there is only one.")
     if found.lacking_metric:
         render.say(f"Not ranked, for lack of that metric: {'; '.join(found.lacking_metric)}")
     if found.metric:
         render.print_fields(None, [("metric", found.metric)])
-    for title, table, lead in found.leads():
+    for title, table, lead, warning in found.judged():
         print(render.printable(f"{title}: {lead}"))
         rows = (
             (
@@ -72,7 +82,7 @@ def rank(
             for one in table
         )
         render.print_table(("RANK", "JOB", "TASKS", "ESTIMATE", "95% INTERVAL"), rows)
-        if warning := warning_of(table):
+        if warning:
             print(warning)
         print()
     print("With 95% confidence, all of these ranges of ranks hold at once.")

@@ -4,17 +4,15 @@ import hashlib
 import math
 import re
 from contextlib import AbstractAsyncContextManager, nullcontext
-from datetime import UTC, datetime
 from functools import partial
-from typing import get_args
 
 from msgspec.structs import replace
 
-from clippool.model import labels_filter, limits
+from clippool.model import limits
 from clippool.model.choosing import left_out
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Invalid, Overloaded, Unavailable
-from clippool.model.job import Job, Status
+from clippool.model.job import Job
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -22,7 +20,7 @@ from clippool.model.views import Close, Noted, Redo
 from clippool.protocol.job.outcome import without_unused
 from clippool.protocol.job.verdicts import teams_request
 from clippool.protocol.reports.reruns import with_reruns
-from clippool.protocol.reports.values import Closed, Entry, Search
+from clippool.protocol.reports.values import Closed, Entry
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.listing import page_json
 from clippool.reducer.process import Reducer
@@ -35,15 +33,13 @@ from clippool.server.offload import work_on
 from clippool.server.questions import Questions
 from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
+from clippool.server.searching import FILTERS, search_of
 from clippool.server.wanted import MAX_POSITION, Loop
 
-DEFAULT_PAGE_JOBS = 50
 CLOSE_S = 1.0  # how long `wanted` waits for a job that should be closing
 LARGE_VALUES = 20_000  # shards times metrics. Work on all of a larger job waits for its turn
 ROLLOUTS_PER_VALUE = 10  # so many planned rollouts count as a shard, since they may come singly
 HUGE_VALUES = 200_000  # the status of a larger job can take many slices, so it too waits for a turn
-_FILTERS = "limit", "cursor", "label", "status", "since", "until", "search", "owner"
-_CURSOR = re.compile(r"([0-9a-f]{28})?")
 
 
 async def _body(job: Job | Closed) -> Body:
@@ -64,37 +60,6 @@ def _values(spec: Spec) -> int:
 
 def _is_large(spec: Spec) -> bool:
     return _values(spec) > LARGE_VALUES
-
-
-def _time_ms(request: Request, name: str) -> int | None:
-    if name not in request.query:
-        return None
-    try:
-        time = datetime.fromisoformat(request.query[name])
-        return math.ceil((time if time.tzinfo else time.replace(tzinfo=UTC)).timestamp() * 1000)
-    except (ValueError, OverflowError):
-        raise Invalid(f"{name} must be a time such as 2027-01-05T12:00:00Z") from None
-
-
-def _search(request: Request) -> Search:
-    query = request.query
-    if not _CURSOR.fullmatch(cursor := query.get("cursor", "")):
-        raise Invalid("cursor must be the `next` of an earlier page")
-    if query.get("status") not in (None, *get_args(Status)):
-        raise Invalid(f"status must be one of {', '.join(get_args(Status))}")
-    labels = list(map(labels_filter.parse, request.labels))
-    if len(set(labels)) > len(dict(labels)):
-        raise Invalid("label names one label twice, and a job has only one value for it")
-    return Search(
-        limit=int(request.number("limit", DEFAULT_PAGE_JOBS, 1, limits.MAX_PAGE_JOBS)),
-        before=(int(cursor[:12], 16), int(cursor[12:], 16)) if cursor else None,
-        labels=dict(labels),
-        status=query.get("status"),
-        since_ms=_time_ms(request, "since"),
-        until_ms=_time_ms(request, "until"),
-        text=query.get("search") or None,
-        owner=query.get("owner"),
-    )
 
 
 def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
@@ -231,9 +196,9 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
             return Response(to_json(await rollout_reads.with_rollouts(reducer, explanation)))
 
     async def page(request: Request) -> Response:
-        found = await access.page(request.caller, _search(request))
+        found = await access.page(request.caller, search_of(request))
         if request.number("unranked", 0, 0, 1):
-            found = replace(found, unranked=left_out(found.jobs))
+            found = replace(found, unranked=dict(left_out(found.jobs)))
         return Response(await page_json(found))
 
     unguarded = [
@@ -256,7 +221,14 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs/{id}/shards", ("read", "submit"), explain_task, bulky=True, query=("name",)),
         *rollout_reads.routes(reducer, reading),
-        Route("GET", "/v1/jobs", "read", page, bulky=True, query=(*_FILTERS, "unranked")),
+        Route(
+            "GET",
+            "/v1/jobs",
+            "read",
+            page,
+            bulky=True,
+            query=("limit", "cursor", "status", *FILTERS, "unranked"),
+        ),
         *access.routes(),
         *Questions(reducer, reading, access).routes(),
     ]

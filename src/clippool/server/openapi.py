@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 
 import clippool
-from clippool.analysis.rank import Ranking
+from clippool.analysis.ranking import Ranking
 from clippool.model import limits
 from clippool.model.amendments import Deadline, Deletion, LabelChanges, Labels
 from clippool.model.cluster import ClusterView

@@ -5,17 +5,23 @@ from collections import Counter
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
+from clippool.model import choosing
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import BY_CODE, Conflict, Expired, Overloaded, TooLarge
+from clippool.model.errors import BY_CODE, Conflict, Expired, Invalid, Overloaded, TooLarge
+from clippool.model.job import JobSummary
+from clippool.model.limits import MAX_PAGE_JOBS
 from clippool.model.tokens import Caller
 from clippool.reducer.jobs import place_of
 from clippool.reducer.process import Reducer
 from clippool.server.access import Access
-from clippool.server.answering import CompareRequest, Question, RankRequest, Refusal, Stored, answer
+from clippool.server.answering import MAX_JOBS, CompareRequest, Question, RankRequest, Refusal, Stored, answer
 from clippool.server.bodies import LargeBody, Turns
 from clippool.server.offload import in_spare_time, work_on
 from clippool.server.reading import JobReader
 from clippool.server.routing import Request, Response, Route
+from clippool.server.searching import FILTERS, from_cursor, search_of
 
 MAX_VALUES = 500_000  # shards times metrics, over all of a question's jobs
 MAX_BYTES = 64 * 2**20  # of their results and reports
@@ -36,7 +42,7 @@ class Questions:
 
     def routes(self) -> list[Route]:
         return [
-            Route("POST", "/v1/rank", "read", partial(self._serve, RankRequest)),
+            Route("POST", "/v1/rank", "read", partial(self._serve, RankRequest), query=FILTERS),
             Route("POST", "/v1/compare", "read", partial(self._serve, CompareRequest)),
         ]
 
@@ -47,16 +53,26 @@ class Questions:
         self._open[caller] += 1
         try:
             question: Question = await work_on(request.body, partial(from_json, request.body, kind))
-            jobs = await self._find(caller, question.jobs)
+            if question.jobs and (request.query or request.labels):
+                raise Invalid("give either `jobs` or a search, and not both")
+            found = [] if question.jobs else await self._search(request)
+            if len(ids := question.jobs or choosing.chosen(found)) > MAX_JOBS:
+                raise TooLarge(f"a node ranks up to {MAX_JOBS} jobs, and these are {len(ids)}; {_ELSEWHERE}")
+            jobs = await self._find(caller, ids)
             runs = [(one.closed.closed_ms, one.closed.digest.hex(), one.doubted, one.labels) for one in jobs]
-            name = hashlib.sha256(to_json([kind.__name__, question, runs])).hexdigest()
-            body = await self._turns.once(name, partial(self._work_out, question, jobs))
+            listed = [(one.id, one.status, one.labels, one.owner, one.from_job or None) for one in found]
+            name = hashlib.sha256(to_json([kind.__name__, question, runs, listed])).hexdigest()
+            body = await self._turns.once(name, partial(self._work_out, question, jobs, found))
             for one in jobs:
                 await self._jobs.check_may_show(one.closed)
                 await self._access.check_reads(caller, one.closed)
             return Response(body)
         finally:
             self._open -= Counter([caller])
+
+    async def _search(self, request: Request) -> list[JobSummary]:
+        search = replace(search_of(request), limit=MAX_PAGE_JOBS)
+        return await choosing.find(lambda at: self._access.page(request.caller, from_cursor(search, at)))
 
     async def _find(self, caller: Caller, ids: list[str]) -> list[Stored]:
         found, values, size_bytes = [], 0, 0
@@ -75,7 +91,7 @@ class Questions:
             )
         return found
 
-    async def _work_out(self, question: Question, jobs: list[Stored]) -> LargeBody:
+    async def _work_out(self, question: Question, jobs: list[Stored], found: list[JobSummary]) -> LargeBody:
         size_bytes = sum(len(one.closed.body) for one in jobs)
         for at, one in enumerate(jobs):
             with suppress(Expired):
@@ -83,7 +99,7 @@ class Questions:
                 _check_size(size_bytes := size_bytes + rows.size_bytes, MAX_BYTES, "bytes")
                 jobs[at] = one._replace(rows=rows)
         try:
-            done = await in_spare_time(partial(answer, question, jobs), MAX_WORK_S)
+            done = await in_spare_time(partial(answer, question, jobs, found), MAX_WORK_S)
         except TimeoutError:
             raise TooLarge(f"this took the node over {MAX_WORK_S} s; {_ELSEWHERE}") from None
         if isinstance(done, Refusal):

@@ -85,9 +85,10 @@ if TYPE_CHECKING:
     from clippool.analysis.evaluation import Evaluation
     from clippool.analysis.figures import Figure
     from clippool.analysis.plan import Plan
-    from clippool.analysis.rank import Ranking
+    from clippool.analysis.ranking import Ranking
     from clippool.analysis.regressed import Regressions
     from clippool.client.api.rollout_table import RolloutTable
+    from clippool.model.job import JobSummary
 
 DEFAULT_TIMEOUT_S = 30.0
 LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
@@ -263,9 +264,16 @@ class AsyncClient(AsyncClosesOnExit):
 
         Quantiles and links to transcripts need them `with_rollouts`.
         """
-        from clippool.client.api.questions import evaluations, with_labels
+        from clippool.client.api.questions import evaluations, with_chosen
 
-        return await evaluations(self, await with_labels(self, jobs, labels), with_reports, with_rollouts)
+        ids = with_chosen(jobs, await self.jobs_to_rank(labels))
+        return await evaluations(self, ids, with_reports, with_rollouts)
+
+    async def jobs_to_rank(self, labels: Mapping[str, str] | None) -> "list[JobSummary]":
+        """The jobs of any status that have these labels, as `clippool.rank` takes them in `found`."""
+        from clippool.client.api.questions import search
+
+        return await search(self, labels)
 
     async def rank(
         self,
@@ -280,12 +288,20 @@ class AsyncClient(AsyncClosesOnExit):
         """The range of ranks of these jobs, and of every final job with these `labels`. Loads numpy.
 
         With `within`, the jobs for each value of that label are ranked apart.
+        If `labels` alone give the jobs, its default is `benchmark`.
         """
         from clippool.analysis.rank import rank
+        from clippool.client.api.questions import evaluations, with_chosen
 
-        found = await self.evaluations(jobs, labels=labels)
+        found = await self.jobs_to_rank(labels)
         return await asyncio.to_thread(
-            rank, found, metric=metric, lower_is_better=lower_is_better, within=within, paired=paired
+            rank,
+            await evaluations(self, with_chosen(jobs, found)),
+            metric=metric,
+            lower_is_better=lower_is_better,
+            within=within,
+            paired=paired,
+            found=found,
         )
 
     async def jobs(

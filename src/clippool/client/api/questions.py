@@ -2,18 +2,18 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
 from clippool.analysis.evaluation import Evaluation, Singles
-from clippool.analysis.rank import MAX_JOBS
 from clippool.client.errors import body_of
-from clippool.model.choosing import left_out
+from clippool.model import choosing
 from clippool.model.codec import from_json
-from clippool.model.errors import Expired, Invalid, NotFound, Unavailable
+from clippool.model.errors import Expired, Invalid, NotFound
 from clippool.model.job import JobSummary
+from clippool.model.limits import MAX_PAGE_JOBS
 from clippool.model.views import DoubtedWorkers
 
 JOBS_AT_ONCE = 8
@@ -68,33 +68,19 @@ async def _doubted(client: Client, job_id: str) -> list[str]:
     return from_json(body_of(answer), DoubtedWorkers).workers
 
 
-async def with_labels(client: Client, jobs: Iterable[str], labels: Mapping[str, str] | None) -> list[str]:
-    """These jobs, and the final ones with these labels that no other has replaced."""
-    found = dict.fromkeys([jobs] if isinstance(jobs, str) else jobs)
-    if labels:
-        final, running, incomplete = await asyncio.gather(
-            *(_listed(client, labels, status) for status in ("final", "running", "incomplete"))
-        )
-        unranked = left_out([*final, *running, *incomplete]) if len(final) <= MAX_JOBS else {}
-        found |= dict.fromkeys(one.id for one in final if one.id not in unranked)
-        if others := [one for one in (*running, *incomplete) if unranked.get(one.id) != "replaced"]:
-            named = ", ".join(f"{one.id} ({one.status})" for one in others[:MAX_NAMED])
-            log.warning(
-                "left out %d job(s) with these labels and no estimate, such as %s", len(others), named
-            )
-    if len(found) > MAX_JOBS:
-        raise Invalid(f"up to {MAX_JOBS} jobs can be read at once, and these are more")
-    return list(found)
-
-
-async def _listed(client: Client, labels: Mapping[str, str], status: str) -> list[JobSummary]:
-    """All of them, or more than `MAX_JOBS`."""
-    found, cursor = list[JobSummary](), None
-    while len(found) <= MAX_JOBS:
-        page = await client.jobs(MAX_JOBS, cursor, labels=labels, status=status)
-        if page.partial:
-            raise Unavailable("some of the cluster did not answer, so jobs with these labels may be left out")
-        found += page.jobs
-        if not (cursor := page.next):
-            break
+async def search(client: Client, labels: Mapping[str, str] | None) -> list[JobSummary]:
+    if not labels:
+        return []
+    found = await choosing.find(lambda cursor: client.jobs(MAX_PAGE_JOBS, cursor, labels=labels))
+    if others := [one for one in choosing.left_out(found).items() if one[1] in ("running", "incomplete")]:
+        named = ", ".join(f"{job} ({why})" for job, why in others[:MAX_NAMED])
+        log.warning("left out %d job(s) with these labels and no estimate, such as %s", len(others), named)
     return found
+
+
+def with_chosen(jobs: Iterable[str], found: Sequence[JobSummary]) -> list[str]:
+    """These jobs, and the final ones of a search that no other has replaced."""
+    ids = list(dict.fromkeys([*([jobs] if isinstance(jobs, str) else jobs), *choosing.chosen(found)]))
+    if len(ids) > choosing.MAX_JOBS:
+        raise Invalid(f"up to {choosing.MAX_JOBS} jobs can be read at once, and these are more")
+    return ids

@@ -93,6 +93,7 @@ class Client(process.ClientInProcess, ClosesOnExit):
     compare_figures = _on_client(AsyncClient.compare_figures)
     plan = _on_client(AsyncClient.plan)
     evaluations = _on_client(AsyncClient.evaluations)
+    jobs_to_rank = _on_client(AsyncClient.jobs_to_rank)
     rank = _on_client(AsyncClient.rank)
     jobs = _on_client(AsyncClient.jobs)
     cluster = _on_client(AsyncClient.cluster)

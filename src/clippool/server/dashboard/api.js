@@ -1,7 +1,7 @@
-// The HTTP API. The token lives in this tab's session storage and travels only in a header.
+// The HTTP API. The token travels only in a header.
 
-const TOKEN_KEY = "clippool-token";
-const SIGN_IN_KEY = "clippool-sign-in";
+import { signInId, token } from "./session.js";
+
 const TIMEOUT_MS = 10_000;
 const POST_TIMEOUT_MS = 120_000;
 const MAX_CACHED_JOBS = 100;
@@ -32,8 +32,10 @@ export function rationed(work) {
 }
 
 export class Problem extends Error {
-  constructor(status, detail) {
+  // Only a node's own refusal has a `code`.
+  constructor(status, detail, code) {
     super(detail);
+    this.code = code;
     this.status = status;
   }
 }
@@ -41,18 +43,7 @@ export class Problem extends Error {
 // Whether what was asked for is deleted, or is not this reader's to see.
 export const isGone = (problem) => [403, 410].includes(problem.status);
 
-export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
-// Differs for each sign-in, and is null between them.
-export const signInId = () => sessionStorage.getItem(SIGN_IN_KEY);
-
-export function setToken(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
-  sessionStorage.setItem(SIGN_IN_KEY, Math.random());
-}
-
-export function forgetToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
-  sessionStorage.removeItem(SIGN_IN_KEY);
+export function forgetJobs() {
   closedJobs.clear();
   crews.clear();
 }
@@ -67,17 +58,16 @@ function call(...given) {
 }
 
 async function ask(path, request, timeoutMs, parse) {
-  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
-  if (!/^[!-~]+$/.test(token)) throw new Problem(401, "a token has only printable ASCII characters");
+  if (!/^[!-~]+$/.test(token() ?? "")) throw new Problem(401, "a token has only printable ASCII characters");
   let answer, body;
   try {
-    const headers = { Authorization: `Bearer ${token}` };
+    const headers = { Authorization: `Bearer ${token()}` };
     answer = await fetch(`v1/${path}`, { ...request, headers, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
     body = (answer.ok ? parse : JSON.parse)(await answer.text());
   } catch {
     throw new Problem(answer?.status ?? 0, "this node does not answer");
   }
-  if (!answer.ok) throw new Problem(answer.status, body.detail);
+  if (!answer.ok) throw new Problem(answer.status, body.detail, body.code);
   return body;
 }
 
@@ -104,14 +94,16 @@ export async function getJob(id) {
   return job;
 }
 
-// A page of the jobs that match the search in a page's address.
-export function getJobs(query, changes) {
+// The search in a page's address, as the API takes it.
+export function searchOf(query, changes) {
   const asked = { search: query.get("search"), status: query.get("status"), ...changes };
   if (query.get("days") > 0)
     asked.since = new Date(Math.max(Date.now() - query.get("days") * 86_400_000, 0)).toISOString();
   const pairs = [...Object.entries(asked), ...query.getAll("label").map((label) => ["label", label])];
-  return get(`jobs?${new URLSearchParams(pairs.filter(([, value]) => value))}`);
+  return String(new URLSearchParams(pairs.filter(([, value]) => value)));
 }
+
+export const getJobs = (query, changes) => get(`jobs?${searchOf(query, changes)}`);
 
 // A look at a running job: its latest `peek` and when that came, and the `problem` if the last try failed.
 export const look = (id, last = {}) =>

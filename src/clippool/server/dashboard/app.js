@@ -3,7 +3,7 @@
 // A page is {load, draw}. `load` fetches into the page's own state, and `draw` makes elements of it, which are
 // patched into the document. Both get a `view`: the cluster as last seen, and what the reader has opened.
 
-import { Problem, forgetToken, get, hasToken, isGone, setToken, signInId } from "./api.js";
+import { Problem, forgetJobs, get, isGone } from "./api.js";
 import { comparisonPage } from "./comparison.js";
 import { html, present } from "./dom.js";
 import { jobPage } from "./job.js";
@@ -11,6 +11,7 @@ import { healthBadge, otherNodeLinks } from "./nodes.js";
 import { overviewPage } from "./overview.js";
 import { patch, patchKeepingFocus } from "./patch.js";
 import { ranksPage } from "./ranks.js";
+import { forgetToken, hasToken, setToken, signInId } from "./session.js";
 import { workersPage } from "./workers.js";
 
 const REFRESH_MS = 2000;
@@ -22,8 +23,11 @@ const byId = (id) => document.getElementById(id);
 const filters = byId("filters");
 let leave = () => {};
 let redraw = () => {};
+let isUntried = false; // the token was typed in, and no node has taken it yet
 // The cluster as last seen, and why this node has not answered since. They hold across pages.
 let [cluster, lostWith] = [null, null];
+// A node that is cut off from the others still answers, but soon refuses a team's token, which it cannot confirm.
+const health = () => ({ cluster, isLost: lostWith !== null, isCutOff: lostWith?.code === "unavailable" });
 
 // The lists that the reader has left, by their entries in the tab's history, so that Back finds each as it was.
 const places = new Map();
@@ -76,19 +80,19 @@ function pageOf(hash) {
 function explain(error, view, isOfCluster = true) {
   if (!(error instanceof Problem)) throw error;
   if (error.status === 401 || (error.status === 403 && isOfCluster)) {
+    if (isUntried) history.replaceState(null, ""); // a mistyped token does not cost the link that was followed
     forgetToken();
     open();
     say(`That token was refused: ${error.message}`);
   } else if (error.status >= 400 && error.status < 429) {
     say(error.message);
   } else {
-    say(`Out of date: ${error.message}. Trying again.`, view.isLost && otherNodeLinks(view.cluster));
+    say(`Out of date: ${error.message}. Trying again.`, view.isLost && otherNodeLinks(view));
   }
 }
 
-function open() {
+function clear() {
   leave();
-  forgetOthersAddress();
   say("");
   main.replaceChildren();
   byId("health").replaceChildren();
@@ -97,19 +101,26 @@ function open() {
   if (!hasToken() || !/^(#\/?(rank)?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
   if (!hasToken()) {
     places.clear();
+    forgetJobs();
+    showLabels([]);
     filters.reset();
     byId("find").reset();
     document.title = "clippool";
     cluster = lostWith = null;
-    return byId("token").focus();
   }
+}
+
+function open() {
+  forgetOthersAddress();
+  clear();
+  if (!hasToken()) return byId("token").focus();
 
   const key = entryKey();
-  if (cluster) claimAddress();
+  claimAddress();
   const fresh = { page: pageOf(location.hash), shown: new Map(), top: 0 };
   const { page, shown, top } = places.get(key) ?? fresh;
   let [left, isWithdrawn] = [false, false];
-  const view = { cluster, isLost: lostWith !== null, shown, hasLeft: () => left };
+  const view = { ...health(), shown, hasLeft: () => left };
   redraw = view.redraw = () => left || patchKeepingFocus(main, isWithdrawn ? [] : present(page.draw(view)));
   leave = () => {
     if (!left && page.isList) places.set(key, { page, shown, top: scrollY });
@@ -141,12 +152,11 @@ function open() {
   }
   async function loadCluster() {
     try {
-      [cluster, lostWith] = [await get("cluster", CLUSTER_TIMEOUT_MS), null];
-      claimAddress();
+      [cluster, lostWith, isUntried] = [await get("cluster", CLUSTER_TIMEOUT_MS), null, false];
     } catch (error) {
       throw (lostWith = error);
     } finally {
-      Object.assign(view, { cluster, isLost: lostWith !== null });
+      Object.assign(view, health());
       if (!left) patch(byId("health"), [healthBadge(view)]);
       if (page.showsNodes) view.redraw();
     }
@@ -185,16 +195,23 @@ function search(event) {
 
 onSubmit("sign-in", (token) => {
   setToken(token);
+  isUntried = true;
   open();
 });
 onSubmit("find", (id) => (location.hash = `#/jobs/${id}`));
 filters.addEventListener("submit", search);
 for (const select of filters.querySelectorAll("select")) select.addEventListener("change", search);
 byId("sign-out").addEventListener("click", () => {
-  claimAddress();
   forgetToken();
   open();
 });
+// A browser may keep the page as it is, to show it again on Back.
+addEventListener("pagehide", ({ persisted }) => {
+  if (!persisted) return;
+  forgetToken();
+  clear();
+});
+addEventListener("pageshow", ({ persisted }) => persisted && open());
 main.tabIndex = -1;
 addEventListener("hashchange", () => {
   const hadFocus = main.contains(document.activeElement);

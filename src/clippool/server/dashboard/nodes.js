@@ -1,11 +1,12 @@
 // The nodes' health, as the serving node sees it. Once that one stops answering, nothing is known of any.
+// While it is only cut off, the nodes that it had lost are still down.
 
 import { badge, card, count, duration, html, quiet, table, warning, whole } from "./dom.js";
 
-function nodeHealth(node, { cluster, isLost }) {
-  if (isLost) return { state: "unknown", kind: "warn", why: "" };
+function nodeHealth(node, { cluster, isLost, isCutOff }) {
   const reducers = cluster.reducers.filter((reducer) => reducer.node === node.name);
   const live = reducers.filter((reducer) => reducer.live);
+  if (isLost && (live.length || !isCutOff)) return { state: "unknown", kind: "warn", why: "" };
   const waiting = live.find((reducer) => reducer.waiting_for);
   const strained = live.find((reducer) => reducer.short_of);
   if (!live.length) return { state: "down", kind: "bad", why: "" };
@@ -18,7 +19,7 @@ function nodeHealth(node, { cluster, isLost }) {
 }
 
 export function healthBadge(view) {
-  if (view.isLost) return badge("This node does not answer", "bad");
+  if (view.isLost) return badge(view.isCutOff ? "This node is cut off" : "This node does not answer", "bad");
   const { nodes } = view.cluster;
   const healthy = nodes.filter((node) => nodeHealth(node, view).kind === "good").length;
   const kind = healthy === nodes.length ? "good" : 2 * healthy > nodes.length ? "warn" : "bad";
@@ -27,9 +28,9 @@ export function healthBadge(view) {
 
 const addressOf = ({ host, port }) => `${host.includes(":") ? `[${host}]` : host}:${port}`;
 
-export const otherNodeLinks = (cluster) =>
-  (cluster?.nodes ?? [])
-    .filter((node) => addressOf(node) !== location.host)
+export const otherNodeLinks = (view) =>
+  (view.cluster?.nodes ?? [])
+    .filter((node) => addressOf(node) !== location.host && nodeHealth(node, view).state !== "down")
     .slice(0, 3)
     .map((node) =>
       html("a", { href: `${location.protocol}//${addressOf(node)}/${location.hash}` }, `Open on ${node.name}`),

@@ -7,12 +7,12 @@ import { html, notice, quiet, withCode } from "./dom.js";
 export function question(path) {
   let asked = null;
   const state = { answer: null, problem: null, ask, note };
-  async function ask(view, body, facts) {
+  async function ask(view, body, facts, search = "") {
     if (JSON.stringify([body, facts]) === asked) return;
     Object.assign(state, { answer: null, problem: null });
     view.redraw();
     try {
-      state.answer = await post(path, body);
+      state.answer = await post(search ? `${path}?${search}` : path, body);
     } catch (error) {
       if ([0, 401, 429].includes(error.status) || error.status > 500) throw error;
       state.problem = error.message;
