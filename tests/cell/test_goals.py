@@ -37,7 +37,7 @@ def world_with_goal(half_width, task=coin):
 def test_an_idle_fleet_is_dealt_no_more_than_the_look_that_meets_the_goal():
     world, job = world_with_goal(0.052)
     assert world.until(lambda: stop_of(job)) < 3
-    world.run(2)
+    world.run(0.8)
     assert stop_of(job) == 225 and {one.shard for one in world.starts} == set(
         order_of(job.spec)[:225].tolist()
     )
@@ -52,8 +52,8 @@ def test_a_job_that_its_replicas_leave_open_goes_on_a_look_at_a_time():
     world, _ = world_with_goal(0.1)
     counts = []
     world.until(lambda: counts.append(len(world.starts)) or counts[-1] >= 450)
-    world.run(1)
-    assert all(counts.count(2 * look) > 80 for look in (100, 150)) and len(world.starts) == 450
+    world.run(0.5)
+    assert all(counts.count(2 * look) > 20 for look in (100, 150)) and len(world.starts) == 450
 
 
 @pytest.mark.parametrize("odd", [Run(1000), error()])

@@ -1,8 +1,8 @@
 """Deals a job that has a goal one *look* at a time, so that it spends few rollouts past its stop.
 
 The replicas decide where such a job stops. A cell only foresees that, by the same rule, from its own sums of
-each shard's scores. Those leave out lost draws, and the scores that it never saw. So a wrong guess can cost
-rollouts or a few seconds, and never changes a result.
+each shard's scores. Those leave out workers, lost draws, and the scores that it never saw. So a wrong guess
+can cost rollouts or a few seconds, and never changes a result.
 """
 
 import logging
@@ -16,7 +16,8 @@ from clippool.cell.tables import ACTIVE
 from clippool.stopping import Rule, Scores, looks_of, order_of, waiting
 from clippool.stopping.order import MIN_LOOK_COVERAGE
 
-CLOSING_S = 5.0  # a job that seems to meet its goal closes in this time, or its replicas judge otherwise
+# A job whose whole look seems to meet its goal closes in this time, or else its replicas judge otherwise.
+CLOSING_S, CLOSING_READINGS = 1.0, 20
 MIN_REST_S, REST_S_PER_SHARD = 0.05, 2e-5  # between two readings of one job
 MAX_READINGS = 4  # in a turn
 
@@ -33,8 +34,8 @@ class Looks:
             zip(self.sizes, fresh.sum() - fresh.cumsum()[np.array(self.sizes) - 1], strict=True)
         )
         self.unseen = where(is_finished.reshape(spec.shards, -1).sum(1)).tolist()
-        self.deal_to = self.at_least = self.sizes[0]
-        self.left, self.changed_at, self.met_at = -1, -math.inf, math.inf
+        self.deal_to = self.sizes[0]
+        self.left, self.changed_at, self.closes_by = -1, -math.inf, math.inf
         state.shards.reserve(job, spec.shards * state.jobs.metrics.item(job))
         state.jobs.kept_back[job] = self.beyond[self.deal_to]
 
@@ -58,9 +59,9 @@ def _advance(state: State, job: int, looks: Looks, now: float) -> None:
             _read(state, job, looks, now)
     usual_s = state.groups.p99_s[state.groups.rows_of(np.array([job]))].max()
     is_few = (awaited := left - jobs.kept_back.item(job)) > 0 and waiting.are_few(awaited, looks.deal_to)
-    if now > looks.met_at + CLOSING_S or (is_few and waiting.is_overdue(now - looks.changed_at, usual_s)):
-        looks.deal_to = looks.at_least = waiting.look_after(looks.sizes, looks.deal_to)
-        looks.changed_at, looks.met_at = now, math.inf
+    if now > looks.closes_by or (is_few and waiting.is_overdue(now - looks.changed_at, usual_s)):
+        looks.deal_to = waiting.look_after(looks.sizes, looks.deal_to)
+        looks.changed_at, looks.closes_by = now, math.inf
 
 
 def _read(state: State, job: int, looks: Looks, now: float) -> None:
@@ -70,13 +71,10 @@ def _read(state: State, job: int, looks: Looks, now: float) -> None:
         logger.exception("failed to check a job's goal, so all of its shards are dealt")
         looks.deal_to = looks.sizes[-1]
         return
-    if advice.is_met and advice.deal_to < looks.at_least:
-        # The replicas have judged otherwise, so only they can tell when it is met. They read each whole look.
-        is_whole = state.jobs.left[job] == state.jobs.kept_back[job]
-        looks.met_at = min(looks.met_at, now) if is_whole else math.inf
-    else:
-        looks.met_at = min(looks.met_at, now) if advice.is_met else math.inf
-        looks.deal_to = max(advice.deal_to, looks.deal_to)
+    looks.deal_to = max(advice.deal_to, looks.deal_to)
+    if advice.is_met and state.jobs.left[job] == looks.beyond[looks.deal_to]:
+        pooling_s = CLOSING_READINGS * REST_S_PER_SHARD * looks.deal_to
+        looks.closes_by = now + CLOSING_S + 2 * state.journal.save_s + pooling_s
 
 
 def _scores(state: State, job: int, looks: Looks) -> Scores:

@@ -235,7 +235,7 @@ class JobReplica:
 
     @property
     def awaits_leader(self) -> bool:
-        """A job's own count of its draws never closes it, since its leader may want a cross-check."""
+        """Its own count of its draws never closes it, since its leader may want more. A goal can."""
         return bool(self.table.draws.count) and self.ending.ended_at is None
 
     def _are_failures_void(self, shards: NDArray[np.uint32], generation: int) -> NDArray[np.bool_]:
@@ -394,9 +394,10 @@ class JobReplica:
     def _due(self, now: float) -> tuple[float, Reason]:
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
-        if self.awaits_leader or (self.spec.close == "hold" and self.ending.ended_at is None):
-            return self.deadline_at, "deadline"
-        due = self._due_with_no_goal(now)
+        deadline: tuple[float, Reason] = self.deadline_at, "deadline"
+        if self.spec.close == "hold" and self.ending.ended_at is None:
+            return deadline
+        due = deadline if self.awaits_leader else self._due_with_no_goal(now)
         # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
         if self.looks and self.entry and (due[0] > now or due[1] == "inferred"):
             self.looks.failed = failed_before(self.entry, Note(failed=self.notes.failed.packed))
@@ -433,10 +434,10 @@ class JobReplica:
         The present count means any change, since a report that replaces another may bring coverage.
         """
         count, expect = self.table.count, self.ending.expect
-        if self.awaits_leader:
-            return NEVER
         if self.looks:
             return count
+        if self.awaits_leader:
+            return NEVER
         if self.table.has_singles:
             is_ending = self.ending.ended_at is not None or self.infers_end
             lacking = self._lacking() if is_ending else self.spec.shards - self.table.extent.complete
