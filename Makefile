@@ -6,17 +6,19 @@ INSTALL := pip install --quiet --disable-pip-version-check
 BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
 CORES := $(shell $(PYTHON) -c "import os; print(len(os.sched_getaffinity(0)))")
 share = $(shell $(PYTHON) -c "print(max($(CORES) * $(1) // 8, 2))")
-# Tests run in two pools. One that starts a cluster needs several cores at times, and mostly waits.
+# Tests run in pools. One that starts a cluster needs several cores at times, and mostly waits.
 # One that only computes takes whatever time those leave. With few cores it would starve, so the pools take turns.
+# The few that install the package reach its dependencies' index, so only the others run under $(OFFLINE).
+OFFLINE ?=
 TEST_PROCESSES ?= $(call share,3)
 COMPUTE_PROCESSES ?= $(call share,5)
-POOLS_AT_ONCE := $(shell $(PYTHON) -c "print(2 if $(CORES) >= 16 else 1)")
+POOLS_AT_ONCE := $(shell $(PYTHON) -c "print(3 if $(CORES) >= 16 else 1)")
 PYTEST_OPTIONS := --dist loadgroup --no-loadscope-reorder -ra $(MORE_OPTIONS)
 
 # Tests start thousands of processes, and numpy would start a thread for each core in every one.
-quick test-clusters test-compute test-floors: export OPENBLAS_NUM_THREADS = 1
+quick test-clusters test-compute test-installs test-floors: export OPENBLAS_NUM_THREADS = 1
 
-.PHONY: demo quick test test-clusters test-compute test-floors lint bytecode
+.PHONY: demo quick test test-clusters test-compute test-installs test-floors lint bytecode
 
 demo: $(VENV)/installed
 	$(BIN)/clippool demo
@@ -26,13 +28,16 @@ quick: bytecode
 
 test: bytecode
 	@$(MAKE) --no-print-directory --keep-going --jobs $(POOLS_AT_ONCE) --output-sync=$(if $(filter 1,$(POOLS_AT_ONCE)),none,target) \
-		test-clusters test-compute
+		test-clusters test-compute test-installs
 
 test-clusters: bytecode
-	$(BIN)/pytest -n $(TEST_PROCESSES) $(PYTEST_OPTIONS) --pool clusters
+	$(OFFLINE) $(BIN)/pytest -n $(TEST_PROCESSES) $(PYTEST_OPTIONS) --pool clusters --ignore tests/test_packaging.py
 
 test-compute: bytecode
-	nice -n 19 $(BIN)/pytest -n $(COMPUTE_PROCESSES) $(PYTEST_OPTIONS) --pool compute
+	$(OFFLINE) nice -n 19 $(BIN)/pytest -n $(COMPUTE_PROCESSES) $(PYTEST_OPTIONS) --pool compute
+
+test-installs: bytecode
+	$(BIN)/pytest -n 1 $(PYTEST_OPTIONS) tests/test_packaging.py
 
 # Where PYTHONDONTWRITEBYTECODE is set, each of those processes would otherwise compile the source again.
 bytecode: $(VENV)/installed-dev
@@ -43,7 +48,7 @@ FLOORS := build/floors
 FLOOR_TESTS := tests/storage tests/protocol tests/coding tests/test_http_api.py tests/cli/test_job_verbs.py \
 	tests/migration/test_fixtures.py
 test-floors: $(FLOORS)/installed
-	$(FLOORS)/bin/pytest -n $(call share,1) $(PYTEST_OPTIONS) $(FLOOR_TESTS)
+	$(OFFLINE) $(FLOORS)/bin/pytest -n $(call share,1) $(PYTEST_OPTIONS) $(FLOOR_TESTS)
 
 $(FLOORS)/pins.txt: pyproject.toml
 	$(PYTHON) -m venv $(FLOORS)
