@@ -6,7 +6,9 @@
  * reads any two replicas, so each property is checked for every pair, in every state.
  *
  * COPIES lets replicas pass rows on whatever they have promised, as anti-entropy does. WIPE empties a disk,
- * which recovers from the other two. REDO voids every draw so far. AGES gives draw 0 an age with draw 1's score.
+ * which recovers from the other two. REDO voids every draw so far. AGES gives draw 0 an old age before
+ * draw 1's score and a new one with it, and lets a replica restart, which forgets both.
+ * No write is overtaken by a copy of a later score here, which would leave an old age believed.
  * `sessions.pml` shows that a denied draw never starts.
  */
 
@@ -41,11 +43,13 @@
 
 byte row[6], promised[3];
 byte knows, over, over_in, remembers; /* a bit for each replica: the redo, `is_over` and its generation, the age */
+byte has_old_age; /* a bit for each replica */
 byte view[2 * LEADERS], took[2 * LEADERS], asked[LEADERS]; /* `took` and `asked` have a bit for each replica */
 byte read_in, aged; /* a bit for each leader */
 byte sent, began, denied, acked; /* a bit for each draw */
 bit generation, is_wiped;
 hidden byte started_draw_is_listed, acknowledged_score_is_kept, ended_job_is_complete, ages_follow_scores;
+hidden byte believed_age_is_current;
 
 #define HAS(bits, at) ((bits) >> (at) & 1)
 #define SET(bits, at) bits = bits | 1 << (at)
@@ -53,6 +57,8 @@ hidden byte started_draw_is_listed, acknowledged_score_is_kept, ended_job_is_com
 #define TOOK(n) took[2 * (e - 1) + (n)]
 #define IS_QUORUM(bits) (HAS(bits, 0) + HAS(bits, 1) + HAS(bits, 2) >= 2)
 #define SAVED(n) IS_QUORUM(TOOK(n))
+#define HAS_SCORE(i) (STAGE(row[2 * (i) + 1]) == SCORED)
+#define FORGET_OLD_AGE(i) has_old_age = has_old_age & ~(1 << (i))
 #define OWN_GENERATION HAS(read_in, e)
 
 inline claim(i) {
@@ -88,6 +94,14 @@ inline claim(i) {
 inline write(i) {
     d_step { IS_PROMISED(i) && FITS(i) ->
         promised[i] = MAX(promised[i], e);
+#ifdef AGES
+        /* A score brings the new age. If it is only written back, it makes the replica forget the old one. */
+        if
+        :: STAGE(V(1)) == SCORED -> FORGET_OLD_AGE(i)
+        :: STAGE(V(1)) != SCORED && !HAS_SCORE(i) -> SET(has_old_age, i)
+        :: else
+        fi;
+#endif
         row[2 * i] = MAX(row[2 * i], V(0)); row[2 * i + 1] = MAX(row[2 * i + 1], V(1));
         SET(TOOK(0), i); SET(TOOK(1), i);
         remembers = remembers | HAS(aged, e) << i;
@@ -141,6 +155,9 @@ end:
 }
 
 inline copy(from, to) {
+#ifndef BUG_COPY_KEEPS_AGES
+    if :: HAS_SCORE(from) -> FORGET_OLD_AGE(to) :: else fi;
+#endif
     row[2 * to] = MAX(row[2 * to], row[2 * from]); row[2 * to + 1] = MAX(row[2 * to + 1], row[2 * from + 1])
 }
 
@@ -154,13 +171,23 @@ inline copy(from, to) {
 #define SAYS_OVER(i) (HAS(over, i) && HAS(over_in, i) == generation)
 #define ENDS_WHOLE(i, j) (!(SAYS_OVER(i) || SAYS_OVER(j)) || COMPLETE(R(i, j, 0), R(i, j, 1), generation))
 #define AGED_FAIRLY(i, j) (!(HAS(remembers, i) || HAS(remembers, j)) || STAGE(R(i, j, 1)) == SCORED)
+#ifdef BUG_ANY_AGE_IS_BELIEVED
+#define BELIEVES_OLD(i, j) HAS(has_old_age, i)
+#else
+#define BELIEVES_OLD(i, j) (HAS(has_old_age, i) && (HAS_SCORE(i) || !HAS_SCORE(j)))
+#endif
+#define HAS_NEW_AGE(i, j) (HAS(remembers, i) || HAS(remembers, j))
+#define AGED_LATELY(i, j) (STAGE(R(i, j, 1)) != SCORED || HAS_NEW_AGE(i, j) || !(BELIEVES_OLD(i, j) || BELIEVES_OLD(j, i)))
 #define EACH_SEAL(is) (is(0, 1) && is(0, 2) && is(1, 2))
 
 inline start(d) { d_step { HAS(sent, d) && !HAS(denied, d) -> SET(began, d) } }
 
 init {
     atomic {
-        run leader(1); run leader(2);
+        run leader(1);
+#if LEADERS > 1
+        run leader(2);
+#endif
 #if LEADERS > 2
         run leader(3)
 #endif
@@ -186,6 +213,9 @@ end:
         for (at : 0 .. 2 * LEADERS - 1) { took[at] = (IS_QUORUM(took[at]) -> took[at] : 0) }
         at = 0 }
 #endif
+#ifdef AGES
+    :: d_step { remembers = remembers & 6; FORGET_OLD_AGE(0) }
+#endif
 #ifdef REDO
     :: d_step { !generation -> generation = 1; knows = 3 }
     :: d_step { generation -> knows = 7 }
@@ -194,5 +224,6 @@ end:
     :: d_step { !EACH_SEAL(ALL_KEPT) -> assert(acknowledged_score_is_kept) }
     :: d_step { !EACH_SEAL(ENDS_WHOLE) -> assert(ended_job_is_complete) }
     :: d_step { !EACH_SEAL(AGED_FAIRLY) -> assert(ages_follow_scores) }
+    :: d_step { !EACH_SEAL(AGED_LATELY) -> assert(believed_age_is_current) }
     od
 }

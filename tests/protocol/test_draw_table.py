@@ -47,7 +47,11 @@ def test_it_holds_what_a_plain_dict_does(seed):
         ages = [(random.randrange(rollouts), random.choice((0, 1)), random.randrange(50)) for _ in range(40)]
         table.merge(batch := packed(rows, metrics))
         table.merge_ages(write_of(1, Part(0, 0, ages=ages)).ages)
-        plain.take(rows, ages)
+        had = {key for key, row in plain.rows.items() if row.stage == SCORED}
+        plain.take(rows)
+        ahead = {row.runner for key, row in plain.rows.items() if row.stage == SCORED and key not in had}
+        plain.ages = {key: age for key, age in plain.ages.items() if plain.rows[key].runner not in ahead}
+        plain.take([], ages)
         batches.append(batch)
         assert whole(table) == plain.draws()
         assert ages_of(table.ages()) == plain.listed_ages()

@@ -197,3 +197,28 @@ def test_a_turn_makes_no_call_for_each_row_or_job():
         return count[0]
 
     assert calls(1000) <= calls(10) + 20
+
+
+def sent_ages(batch):
+    return [ages for _, _, ages, _ in unpacked(next(iter(batch.writes.values())))]
+
+
+def test_a_repeated_score_goes_with_the_latest_ages():
+    writer = writer_of([1])
+    for turn in 1, 2:
+        writer.write(changes(turn, [(1, turn, Stage.GRANTED)], aged=[1]))
+        answer(writer, writer.batch(MAP, turn), lambda _: Outcome.RETRY, turn)
+    batch = writer.batch(MAP, 3)
+    assert sent_ages(batch) == [[2]]
+    answer(writer, batch)
+    assert not writer.has_unsaved()
+
+
+def test_rows_that_go_ahead_of_their_ages_make_replicas_forget_the_old_ones():
+    writer = writer_of([1])
+    writer.write(changes(1, [(1, 0, Stage.GRANTED)], aged=[1]))
+    writer.write(changes(2, [(1, 0, Stage.SCORED)]))
+    first = writer.batch(MAP, 0)
+    assert np.isnan(sent_ages(first)).tolist() == [[True]]
+    assert answer(writer, first)[0] == {1: 1}
+    assert sent_ages(writer.batch(MAP, 0)) == [[1]]

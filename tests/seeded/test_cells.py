@@ -27,20 +27,15 @@ SHOWN_BY = {
     "says_over_too_early": histories.TwoLeadersAlternate,
     "gives_a_new_leaders_workers_no_lease": histories.GrantArrivesAfterItsDenial,
 }
-STALE = "OneReplicaMissesWritesAndAnotherRestarts", "SealReadsOldAgesAndNewerScores"
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
-def test_cells_keep_their_promises_under_random_faults(seed, request):
-    if seed == 7:
-        request.applymarker(pytest.mark.xfail(raises=Violation, reason="old ages are believed"))
+def test_cells_keep_their_promises_under_random_faults(seed):
     assert run_schedule(seed, kind=CellSchedule)["results checked"]
 
 
 @pytest.mark.parametrize("name", histories.HISTORIES)
-def test_cells_keep_their_promises_in_a_history(name, request):
-    if name in STALE:
-        request.applymarker(pytest.mark.xfail(raises=Violation, strict=True, reason="old ages are believed"))
+def test_cells_keep_their_promises_in_a_history(name):
     assert run_schedule(1, kind=histories.HISTORIES[name])["results checked"]
 
 

@@ -108,7 +108,7 @@ class Write(Message, tag=140):
     rows: bytes  # as DRAW. A job's are in no order, and a draw may have several
     scores: bytes
     text: bytes
-    ages: bytes  # as AGE. A draw may have several, of which the greatest holds
+    ages: bytes  # as AGE. The greatest holds, but NaN makes a replica forget its own if any row is new to it
     runners: dict[int, bytes]  # each `packed`, since a replica has to read only those that are new to it
 
 

@@ -78,7 +78,7 @@ def _check_listing(story, outcomes):
         scores = [shown.scores[name] for name in story.spec.metric_names] or [shown.scores]
         is_same = (scores, shown.uri, shown.worker) == (row.scores, row.uri, row.worker.name)
         require(is_same, "wrong draw counts", story, f"{shown} in place of {row}")
-        losers = [one.lost_by[0] for one in shown.lost]
+        losers = [one.lost_by and one.lost_by[0] for one in shown.lost]
         require(losers == [one.worker.name for one in lost], "unlisted draw", story, f"{shown} lost {lost}")
         for one, own in zip(shown.lost, lost, strict=True):
             require(

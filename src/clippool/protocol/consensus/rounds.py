@@ -205,7 +205,7 @@ class Round:
         if promise.draws:
             reports = Reports(metrics=promise.draws.metrics, draws=promise.draws)
             self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, Note(), 0), now)
-        job.table.draws.merge_ages(promise.ages)
+        job.table.draws.merge_ages(job.table.draws.believed(promise.ages, promise.draw_sums, promise.draws))
         if promise.draws_next and isinstance(request, Prepare):
             self.asked_at = now
             more = replace(request, draw_sums=job.table.draws.sums(), draws_from=promise.draws_next)

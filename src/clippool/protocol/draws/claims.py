@@ -12,6 +12,7 @@ from clippool.model.changes import Loaded
 from clippool.model.draws import (
     AGE,
     DRAW,
+    DrawRows,
     Draws,
     Stage,
     draw_keys,
@@ -27,6 +28,7 @@ from clippool.protocol.draws.batches import HEAD
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import HeldDraws, Write
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.ages import runners_ahead, scored, to_forget, without
 from clippool.protocol.reports.draws.voiding import void_rows
 from clippool.protocol.reports.values import Entry
 
@@ -47,6 +49,7 @@ class Reading:
         self._firsts = [_flags(one.first_scored, self._layout.rollouts) for one in held]
         self._agree = all(one.others.rows == held[0].others.rows for one in held)
         self._others = held[0].others if self._agree else merged(*(one.others for one in held))
+        self._ages = [one.ages for one in held]
 
     def lone_scores(self) -> list[NDArray[np.uint32]]:
         """For each answer, the rollouts whose first scores are to be fetched from its replica."""
@@ -71,16 +74,24 @@ class Reading:
         if not unsure:
             return
         rows = (draws := merged(*unsure)).array
+        self._doubt_ages(rows)
         slices = (text_sizes(rows) + DRAW.itemsize + 8 * self.metrics).cumsum() // values.SLICE_BYTES
         for places in np.split(np.arange(len(rows)), np.diff(slices).nonzero()[0] + 1):
             if len(places):
                 yield draws.take(places)
 
+    def _doubt_ages(self, unsure: DrawRows) -> None:
+        """An answer that lacks one of these scores has older ages of that score's runner."""
+        for at, (one, firsts) in enumerate(zip(self._held, self._firsts, strict=True)):
+            lacked = unsure.compress((unsure["draw"] > 0) | ~firsts.take(unsure["rollout"]))
+            self._ages[at] = without(one.ages, self._others.array, runners_ahead(lacked, one.others.array))
+
     def write_of(self, draws: Draws, version: int) -> Write:
         key, nonce, count = key_of(self._entry.id), self._entry.nonce, len(draws.array)
-        head = key, nonce, self._epoch, self.generation, count, len(draws.text), 0, self.metrics, False
-        heads = np.array([head], HEAD).tobytes()
-        return Write(version, heads, draws.rows, draws.scores, draws.text, b"", packed_runners(draws.runners))
+        ages = to_forget(self._others.array, scored(draws.array)["runner"])
+        sizes, runners = (count, len(draws.text), len(ages), self.metrics), packed_runners(draws.runners)
+        heads = np.array([(key, nonce, self._epoch, self.generation, *sizes, False)], HEAD).tobytes()
+        return Write(version, heads, draws.rows, draws.scores, draws.text, ages.tobytes(), runners)
 
     def loaded(self) -> Loaded:
         """Once the write-backs are saved."""
@@ -107,7 +118,7 @@ class Reading:
     def _ages_of(self, draws: Draws) -> NDArray[np.float32]:
         ages_s, keys = np.full(len(draws.array), np.nan, np.float32), draw_keys(draws.array)
         if len(keys):
-            ages = np.frombuffer(b"".join(one.ages for one in self._held), AGE)
+            ages = np.frombuffer(b"".join(self._ages), AGE)
             places = keys.searchsorted(aged := draw_keys(ages)).clip(max=len(keys) - 1)
             fit = (keys.take(places) == aged) & (draws.array["stage"].take(places) == Stage.GRANTED)
             np.fmax.at(ages_s, places.compress(fit), ages["seconds"].compress(fit))

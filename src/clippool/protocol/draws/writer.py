@@ -3,6 +3,7 @@
 A *batch* has the unsaved changes of many jobs, and goes out as one `Write` for each reducer. A job is in one
 batch at a time, so a slow disk makes batches larger and never more. A try that fails is repeated, with all
 that has changed since. So a replica that takes a job's ages also has its scores, or else a quorum has them.
+Ages are kept until they are saved too. Rows that must go without them make the replicas forget the old ones.
 """
 
 from dataclasses import dataclass, field
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.changes import Changes, Tokens
-from clippool.model.draws import AGE
+from clippool.model.draws import AGE, draw_keys
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog, Flags
 from clippool.protocol.draws.batches import HEAD, Outcome
@@ -74,6 +75,7 @@ class Writer:
         self._index: tuple[Tokens, Ints] | None = None
         self._backlog, self._runners = Backlog(), dict[int, bytes]()
         self._ages, self._aged = np.zeros(0, AGE), np.zeros(0, np.intp)
+        self._age_numbers = np.zeros(0, np.intp)  # each is needed until these changes of its job are saved
         self._number = self._serial = self._claims = 0
         self._routes: Routes | None = None
 
@@ -112,6 +114,7 @@ class Writer:
         )
         self._ages = np.concatenate([self._ages, changes.ages]) if len(self._ages) else changes.ages
         self._aged = np.concatenate([self._aged, self._handles_of(changes.aged_jobs)])
+        self._age_numbers = np.concatenate([self._age_numbers, np.full(len(changes.ages), changes.number)])
         np.minimum.at(self._jobs["over_in"], self._handles_of(changes.over), changes.number)
 
     def _handles_of(self, tokens: Tokens) -> Ints:
@@ -127,6 +130,14 @@ class Writer:
 
     def _keep_ages(self, are_kept: Flags) -> None:
         self._ages, self._aged = self._ages.compress(are_kept), self._aged.compress(are_kept)
+        self._age_numbers = self._age_numbers.compress(are_kept)
+
+    def _keep_latest_ages(self) -> None:
+        """So that those of a job that cannot save do not pile up."""
+        keys = draw_keys(self._ages)
+        order, are_kept = np.lexsort((keys, self._aged)), np.ones(len(keys), bool)
+        are_kept[order[:-1]] = (np.diff(keys.take(order)) != 0) | (np.diff(self._aged.take(order)) != 0)
+        self._keep_ages(are_kept)
 
     def _are_unsaved(self) -> Flags:
         are_unsaved: Flags = (self._jobs["over_in"] != NOT_OVER) & (self._jobs["claim"] > 0)
@@ -162,13 +173,16 @@ class Writer:
         heads["is_over"] = jobs["over_in"].take(handles) <= through.take(handles)
         places[handles] = np.arange(len(handles))
         rows = _grouped(places, backlog.handles, are_sent)
-        ages = _grouped(places, self._aged, (are_in & are_whole).take(self._aged))
+        if (jobs["failures"].take(handles) | jobs["batch"].take(handles)).any() or not are_whole[
+            handles
+        ].all():
+            self._keep_latest_ages()
+        aged = _grouped(places, self._aged, are_in.take(self._aged))
+        ages, are_early = self._ages.take(aged), ~are_whole.take(self._aged.take(aged))
+        ages["seconds"][are_early], self._age_numbers[aged.compress(are_early)] = np.nan, self._number
         heads["rows"] = np.bincount(places.take(backlog.handles.take(rows)), minlength=len(heads))
-        heads["ages"] = np.bincount(places.take(self._aged.take(ages)), minlength=len(heads))
-        writes, parts, sizes = self._routes.split(
-            heads, backlog.take(rows), self._ages.take(ages), self._runners
-        )
-        self._keep_ages(~are_due.take(self._aged))  # a later frame gives better ones
+        heads["ages"] = np.bincount(places.take(self._aged.take(aged)), minlength=len(heads))
+        writes, parts, sizes = self._routes.split(heads, backlog.take(rows), ages, self._runners)
 
         self._serial += 1
         jobs["failures"][handles] += jobs["batch"].take(handles) > 0  # the last try timed out
@@ -216,6 +230,7 @@ class Writer:
         latest = handles.compress(jobs["batch"].take(handles) == batch.serial)
         jobs["batch"][latest] = jobs["due_at"][latest] = jobs["failures"][latest] = 0
         self._backlog = self._backlog.only(self._backlog.numbers > jobs["saved"].take(self._backlog.handles))
+        self._keep_ages(self._age_numbers > jobs["saved"].take(self._aged))
         tokens, through = jobs["token"].take(handles.compress(are_new)), through.compress(are_new)
         return [(tokens.compress(through == number), number) for number in sorted(set(through.tolist()))]
 

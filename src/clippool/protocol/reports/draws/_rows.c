@@ -263,7 +263,7 @@ static Py_ssize_t check(const Rows *self, const Head *head, const Columns *part)
         later_rows += row->draw > 0, text_bytes += row->uri_bytes + row->trace_bytes;
     }
     for (size_t at = 0; fits && at < head->ages; at++)
-        fits = part->ages[at].rollout < self->rollouts && part->ages[at].seconds >= 0 && !isinf(part->ages[at].seconds);
+        fits = part->ages[at].rollout < self->rollouts && !(part->ages[at].seconds < 0) && !isinf(part->ages[at].seconds);
     return fits && text_bytes == head->text_bytes ? later_rows : -1;
 }
 
@@ -274,6 +274,7 @@ static int place_part(Rows *self, const Head *head, const Columns *part) {
     if (head->rows && !make_room(self, later_rows, head->text_bytes))
         return NO_MEMORY;
     const char *text = part->text;
+    Py_ssize_t changes = self->changes;
     for (size_t at = 0; at < head->rows; at++) {
         if (at + 8 < head->rows)
             __builtin_prefetch(first_of(self, part->rows[at + 8].rollout), 1);
@@ -285,7 +286,7 @@ static int place_part(Rows *self, const Head *head, const Columns *part) {
             __builtin_prefetch(first_of(self, part->ages[at + 8].rollout), 1);
         Age age = part->ages[at];
         Cell *cell = find(self, age.rollout, age.draw, 0);
-        if (cell && cell->stage == GRANTED && !(cell->seconds >= age.seconds))
+        if (cell && cell->stage == GRANTED && (isnan(age.seconds) ? self->changes > changes : !(cell->seconds >= age.seconds)))
             cell->seconds = age.seconds + 0.0f;
     }
     return PLACED;

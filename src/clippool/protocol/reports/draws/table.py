@@ -22,6 +22,7 @@ from clippool.model.rollouts import Layout
 from clippool.protocol.reports import values
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.protocol.reports.draws._rows import BLOCK, Rows
+from clippool.protocol.reports.draws.ages import runners_ahead, scored, to_forget, without
 from clippool.protocol.reports.draws.gates import Gates
 from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.voiding import Flags, after_redos, void_rows
@@ -113,12 +114,27 @@ class DrawTable:
 
         It promises the rows' epochs too. After a restore, no replica may remember that they were given out.
         """
-        before = self.changes
-        self._rows.merge(draws.rows, draws.scores, draws.text, b"", dict(draws.runners), *CODES)
+        before, outdated = self.changes, self._outdated_by(draws)
+        self._rows.merge(draws.rows, draws.scores, draws.text, outdated, dict(draws.runners), *CODES)
         self._runners.add(draws.runners)
         self.promise(self._rows.top_epoch)
         self._gates.count[self._handle], self._gates.size_bytes[self._handle] = self.count, self.size_bytes
         return self.changes > before
+
+    def _outdated_by(self, draws: Draws) -> bytes:
+        """The ages that it must forget if it takes these rows, which come with none."""
+        if not self._rows.open or len(draws.rows) % DRAW.itemsize or not len(rows := scored(draws.array)):
+            return b""
+        held = self.take(distinct(rows["rollout"]).astype(np.intp), with_text=False).array
+        runners = runners_ahead(rows, held)
+        return to_forget(self._open_rows(), runners).tobytes() if len(runners) else b""
+
+    def believed(self, ages: bytes, their_sums: bytes, theirs: Draws | None) -> bytes:
+        """Those of a replica with these sums and rows that no score of this table's outdates."""
+        if not ages or their_sums == self.sums():
+            return ages
+        own = self.take(self.lacked_by(their_sums), with_text=False).array
+        return without(ages, self._open_rows(), runners_ahead(own, (theirs or Draws()).array))
 
     def merge_ages(self, ages: bytes) -> None:
         self._rows.merge(b"", b"", b"", ages, {}, *CODES)
@@ -186,11 +202,13 @@ class DrawTable:
 
     def ages(self) -> bytes:
         """Of the open draws whose ages it remembers, as AGE and in order."""
-        if not self._rows.open:
-            return b""
+        return ages_in(self._open_rows()) if self._rows.open else b""
+
+    def _open_rows(self) -> DrawRows:
+        """With their ages, and with some ended rows of the same rollouts."""
         marks = self._marks()
         numbers = ((marks == int(Stage.GRANTED)) | (marks >= HAS_LATER)).nonzero()[0].astype("<u4")
-        return ages_in(np.frombuffer(self._rows.gather(numbers.tobytes(), b"", False, True)[0], DRAW))
+        return np.frombuffer(self._rows.gather(numbers.tobytes(), b"", False, True)[0], DRAW)
 
     def first_scores(self) -> Flags:
         """By rollout, unless the table is empty: whether its draw 0 is scored, and not void."""
