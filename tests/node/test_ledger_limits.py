@@ -107,6 +107,23 @@ def test_raising_a_quota_that_was_passed_lets_writes_go_on(tmp_path):
         assert eventually(lambda: put(own, b"after", b"x"))[0].value == b"x"
 
 
+def test_the_alarm_of_a_member_that_is_down_does_not_stop_writes(tmp_path):
+    async def raise_alarm(ledger):
+        [member] = [one for one in ledger.members if one.name == own.names[0]]
+        id, on = (await member.status()).header.member_id, admin.rpc.AlarmRequest.ACTIVATE
+        own.power_off(member.name)
+        alarm = admin.rpc.AlarmRequest(action=on, memberID=id, alarm=admin.rpc.NOSPACE)
+        other = next(one for one in ledger.members if one is not member)
+        async with asyncio.timeout(120):
+            while True:
+                with contextlib.suppress(Unavailable):  # there may be an election
+                    return await other.call(alarm)
+
+    with LocalCluster(tmp_path, reducers=1) as own:
+        with_ledger(own, raise_alarm)
+        assert eventually(lambda: put(own, b"after", b"x"))[0].value == b"x"
+
+
 def test_a_ledger_whose_old_revisions_passed_its_quota_takes_writes_again(tmp_path):
     async def overfill(ledger):
         leader = (await ledger.leader()).member

@@ -690,8 +690,7 @@ class LedgerProcess:
         most_bytes = QUOTA_SHARE * self._config.settings.tuning.ledger_quota_bytes
         if status.dbSize < most_bytes:
             self._times_full = 0
-            own_id, disarm = status.header.member_id, rpc.AlarmRequest.DEACTIVATE
-            await member.call(rpc.AlarmRequest(action=disarm, memberID=own_id, alarm=rpc.NOSPACE))
+            await self._disarm(member, status.header.member_id)
         elif status.dbSizeInUse < QUOTA_SHARE * most_bytes:
             log.warning("the ledger has passed its quota, so this member's file is rewritten smaller")
             await member.call(rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
@@ -701,6 +700,24 @@ class LedgerProcess:
             # etcd may count freed pages as used until its next write, so this is tried ever more seldom.
             if self._times_full > 1 and self._times_full.bit_count() == 1:
                 await member.call(rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+
+    async def _disarm(self, member: Member, own_id: int) -> None:
+        """Turn off this member's alarm, and those of members that are down or removed: each stops all writes.
+
+        One that is still full raises its own again once it is back.
+        """
+
+        async def turn_off(id: int) -> None:
+            off = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=id, alarm=rpc.NOSPACE)
+            await member.call(off)
+
+        await turn_off(own_id)
+        alarms = (await member.call(rpc.AlarmRequest(action=rpc.AlarmRequest.GET))).alarms
+        if others := {one.memberID for one in alarms if one.alarm == rpc.NOSPACE}:
+            async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
+                statuses = await asyncio.gather(*map(Member.status, ledger.members))
+            for id in others - {one.header.member_id for one in statuses if one}:
+                await turn_off(id)
 
     def _cut_bad_tail(self, own: wal.Log) -> None:
         if own.bad_tail:
