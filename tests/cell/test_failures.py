@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from clippool.model.causes import Cause
+from clippool.model.draws import Stage
 from clippool.wire.fleet import Happened
 from tests.cell.fleet import Run, error
 from tests.cell.world import World
@@ -171,3 +172,16 @@ def test_a_job_closes_without_overdue_draws_only_if_they_can_hardly_move_it(long
     assert (world.finish() < 4) == is_spared
     assert [row.cause for row in job.lost] == [Cause.OVERDUE] * len(unscored(job))
     assert all(row.seconds > 10 for row in job.lost) or len(job.lost) == long * is_spared
+
+
+def test_a_worker_that_fails_one_job_gets_only_trials_of_it_and_runs_the_others():
+    world = world_with({}, usual=0.5, turn_s=0.05)
+    picky = world.worker(
+        task=lambda held, random: error() if held.brief.id == "job-0" else world.task(held, random)
+    )
+    failed, other = world.submit(2000, owner="a", max_attempts=1), world.submit(2000, owner="b")
+    world.run(20)
+    assert len(failed.lost) < 10 and not unscored(failed) and picky.running == 4
+    assert sum(one.worker is picky for one in world.starts_of(other)) > 120
+    picky.task = world.task
+    world.until(lambda: any(row.runner == picky.key for row in failed.at_stage(Stage.SCORED)), 30)

@@ -243,6 +243,7 @@ def test_any_mix_of_faults_counts_or_lists_every_draw(seed):
     world.finish()
     world.run(10)
     assert not any(one.seats for one in world.workers if one.is_alive)
+    assert not world.cell._state.draws.count
 
 
 def test_a_new_leader_sizes_spare_seats_by_the_ages_that_it_is_told():

@@ -142,3 +142,28 @@ def test_unrelated_deaths_give_up_nothing_of_a_large_shard():
         world.run(6)
     world.finish()
     assert job.scores() == dict.fromkeys(range(1000), 1) and kinds_of(job)["CRASHED", True, None] == 8
+
+
+def test_a_worker_that_died_while_idle_and_alone_is_granted_nothing():
+    world = World()
+    worker = world.worker()
+    world.run(1)
+    worker.die()
+    world.run(4)
+    job = world.submit()
+    world.run(1)
+    assert not job.rows
+
+
+def test_a_worker_that_dies_before_its_job_is_read_leaves_its_scores_and_no_rows():
+    world, job, gone, _ = started(steady(1), shards=20)
+    job.can_save = False
+    world.run(2)
+    world.new_leader(load_after_s=8)
+    world.run(1)
+    gone.die()
+    job.can_save, scored = True, {one.rollout for one in gone.seats.values() if one.run and one.run.scores}
+    world.finish()
+    world.run(2)
+    assert scored and all(job.counted()[rollout].runner == gone.key for rollout in scored)
+    assert not world.cell._state.draws.count

@@ -1,5 +1,8 @@
 """Grants rollouts to the workers that have room. Which rollout goes to which of them is random."""
 
+from collections import defaultdict
+from collections.abc import Iterator
+
 import numpy as np
 
 from clippool.cell import decks, ending, retries
@@ -56,22 +59,32 @@ class Dealer:
 
     def fill(self, room: Array, are_wanted: Array, now: float) -> None:
         """Deal the wanted jobs to so many seats of each worker."""
-        state, kinds, audiences = self._state, self._state.workers.kind, self._state.jobs.audience
-        takers, matrix = where(room), state.eligibility.matrix
-        if not len(takers):
-            return
-        # Kinds that may run the same waiting jobs are dealt to together. Those with least choice go first.
-        wanted, pools = np.bincount(audiences, are_wanted, matrix.shape[1]) > 0, dict[bytes, list[int]]()
-        for kind in distinct(kinds[takers]).tolist():
-            pools.setdefault((matrix[kind] & wanted).tobytes(), []).append(kind)
-        for choice, pool in sorted(pools.items(), key=lambda one: one[0].count(1)):
-            own = takers if len(pools) == 1 else takers[np.isin(kinds[takers], pool)]
-            supply = self.supply * (np.frombuffer(choice, bool)[audiences] & are_wanted)
-            seats = np.minimum(room[own], self._most_grants(own))
+        state, takers = self._state, where(room)
+        takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
+        for own, may_run in self._pools(takers, are_wanted):
+            supply, seats = self.supply * may_run, np.minimum(room[own], self._most_grants(own))
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
                 served, counts, are_small = self.shares.split(supply, count)
                 self._budget -= (count := int(counts.sum()))
                 self._grant(served, counts, are_small, self._spread(own, seats, count), now)
+
+    def _pools(self, takers: Array, are_wanted: Array) -> Iterator[tuple[Array, Array]]:
+        """Workers that may run the same wanted jobs, and those jobs. Those with least choice come first."""
+        state, unfit = self._state, self._state.strikes.unfit
+        kinds, audiences, matrix = state.workers.kind, state.jobs.audience, state.eligibility.matrix
+        wanted = np.bincount(audiences, are_wanted, matrix.shape[1]) > 0
+        pools = defaultdict[tuple[bytes, frozenset[int]], list[Array]](list)
+        if unfit:
+            is_unfit = np.isin(takers, list(unfit))
+            for worker in takers[is_unfit].tolist():
+                pools[(matrix[kinds[worker]] & wanted).tobytes(), unfit[worker]].append(np.array([worker]))
+            takers = takers[~is_unfit]
+        for kind in distinct(own := kinds.take(takers)).tolist():
+            pools[(matrix[kind] & wanted).tobytes(), frozenset()].append(takers.compress(own == kind))
+        for choice, failed in sorted(pools, key=lambda pool: (pool[0].count(1), -len(pool[1]))):
+            may_run = np.frombuffer(choice, bool).take(audiences) & are_wanted
+            may_run[list(failed)] = False
+            yield np.concatenate(pools[choice, failed]), may_run
 
     def _most_grants(self, workers: Array) -> Array:
         """Ends that await their receipts hold seats too, but only a large range can run out."""

@@ -66,7 +66,6 @@ class Eligibility:
 
     def add_job(self, job: int) -> None:
         terms = self._jobs.terms[job]
-        self.has_narrowed |= bool(terms.without or self.verdicts)
         if terms.without <= self._named:
             self._number_job(job)
         else:

@@ -59,7 +59,11 @@ def _standing(state: State, worker: int) -> Standing:
     if workers.allowance[worker] < np.inf:
         return "hasty"
     return (
-        "failing" if workers.is_failing[worker] else "new" if workers.shards[worker] < NEW_SHARDS else "good"
+        "failing"
+        if workers.is_failing[worker] or worker in state.strikes.unfit
+        else "new"
+        if workers.shards[worker] < NEW_SHARDS
+        else "good"
     )
 
 

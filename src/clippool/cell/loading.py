@@ -65,6 +65,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         if spec.stop:
             jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded.is_done)
         if loaded.draws.rows:
+            state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
             _read_draws(state, job, loaded, group_of, now)
         if loaded.sample.rows:
             _learn(
@@ -205,7 +206,8 @@ def remove(state: State, token: int) -> None:
     if len(ids := state.unread.get(token, [])) > 1:
         del ids[0]
         return
-    if jobs.stage[job] == ACTIVE and (jobs.busy[job] or jobs.left[job] > jobs.undealt[job]):
+    has_draws = jobs.busy[job] or jobs.left[job] > jobs.undealt[job] or len(state.draws.ended.peek())
+    if jobs.stage[job] == ACTIVE and has_draws:
         suspend(state, job)
     state.unread.pop(token, None)
     state.must_match |= jobs.stage[job] == UNREAD

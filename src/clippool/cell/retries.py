@@ -1,9 +1,13 @@
 """When and where a rollout is tried again, and when it is given up.
 
 A rollout is given up only for what it did itself: for `max_attempts` failures, or for being there whenever a
-worker died. But a bad rollout fails alone, so a streak of failures points to something wider. On one worker
-it points to that worker, which is then *failing*. Across workers it points to an *outage* of the job. Either
-gets only `trials` until something succeeds, and its failures use up no attempts.
+worker died. But a bad rollout fails alone, so a streak of failures points to something wider:
+
+- Across workers, to an *outage* of the job.
+- On one worker, to that worker, which is then *failing*.
+- On one worker in one job, to that pair, as `strikes` counts.
+
+Each gets only `trials` until something succeeds, and its failures use up no attempts.
 """
 
 import numpy as np
@@ -11,9 +15,9 @@ import numpy as np
 from clippool.cell import ending
 from clippool.cell.columns import Array, distinct, where
 from clippool.cell.state import State
+from clippool.cell.strikes import STREAK
 from clippool.cell.tables import QUEUED
 
-STREAK = 3
 FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
 RETRIES_PER_DEADLINE = 30
 OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
@@ -35,6 +39,7 @@ def note_success(state: State, rows: Array, now: float) -> None:
     jobs.recovered_at[recovered] = jobs.rests_until[recovered] = now
     jobs.streak[job] = jobs.streak_worker[job] = jobs.handed_back[job] = jobs.is_out[job] = 0
     workers.streak[worker] = workers.is_failing[worker] = 0
+    state.strikes.clear(worker, job)
     jobs.failed_s[job] = workers.failed_s[worker] = np.inf
 
 
@@ -52,7 +57,8 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     np.minimum.at(jobs.failed_s, job, draws.age[rows])
     np.minimum.at(workers.failed_s, worker, draws.age[rows])
     _extend_streaks(state, job[is_first], worker[is_first], now)
-    is_excused = jobs.is_out[job] | workers.is_failing[worker] | (draws.at[rows] < jobs.recovered_at[job])
+    is_excused = jobs.is_out[job] | (draws.at[rows] < jobs.recovered_at[job])
+    is_excused |= workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
     draws.failures[rows] += ~is_excused
     draws.has_failed[rows], failures = True, draws.failures[rows]
     wait_s = FIRST_RETRY_S * 2.0 ** (failures.clip(1, 16) - 1)
@@ -80,13 +86,18 @@ def _extend_streaks(state: State, job: Array, worker: Array, now: float) -> None
     out = distinct(job[is_streak & (jobs.streak_worker[job] == SEVERAL) & ~jobs.is_out[job]])
     jobs.is_out[out], jobs.troubled_since[out], jobs.rests_until[out] = True, now, now
 
-    worker = worker[is_wide & ~jobs.is_out[job]]
+    is_own = is_wide & ~jobs.is_out[job]
+    job, worker, had_streak = job[is_own], worker[is_own], state.strikes.have_streaks(worker, job)[is_own]
     np.add.at(workers.streak, worker, 1)
-    failing = distinct(worker[(workers.streak[worker] >= STREAK) & ~workers.is_failing[worker]])
-    workers.is_failing[failing], workers.trials[failing], workers.trial_at[failing] = True, 0, now
-    if len(out) or len(failing):
+    state.strikes.add(worker, job)
+    is_failing = workers.streak[worker] >= STREAK
+    is_new = is_failing & ~workers.is_failing[worker] | state.strikes.have_streaks(worker, job) & ~had_streak
+    workers.is_failing[worker[is_failing]] = True
+    workers.trials[worker[is_new]], workers.trial_at[worker[is_new]] = 0, now
+    if len(out) or is_new.any():  # the streak's first failures are excused too
+        state.strikes.keep(workers.key > 0, ~jobs.is_out)
         queued = state.in_phase(QUEUED)
-        queued = queued[np.isin(draws.job[queued], out) | np.isin(draws.loser[queued], failing)]
+        queued = queued[np.isin(draws.job[queued], out) | np.isin(draws.loser[queued], worker[is_new])]
         draws.failures[queued[draws.failures[queued] == 1]] = 0
 
 

@@ -69,9 +69,6 @@ class Silence:
 
     def _expire(self, late: Array, silent_s: Array, leases_s: Array, silent: Array, now: float) -> None:
         state, draws, workers = self._state, self._state.draws, self._state.workers
-        late = late[(workers.fate[late] == 0) | (workers.busy[late] > 0)]
-        if not len(late):
-            return
         is_late = np.zeros(workers.capacity, bool)
         is_late[late] = True
         rows = where(is_late[draws.worker])

@@ -8,6 +8,7 @@ from clippool.cell.columns import Array, Index, where
 from clippool.cell.eligibility import Eligibility
 from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
+from clippool.cell.strikes import Strikes
 from clippool.cell.tables import (
     NO_SEAT,
     UNREAD,
@@ -34,6 +35,7 @@ class State:
         self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, now)
+        self.strikes = Strikes()
         self.job_rows = Index()  # by token
         self.worker_rows = Index()  # by key
         self.link_rows: dict[int, int] = {}  # the workers whose sessions go on

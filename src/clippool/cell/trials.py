@@ -1,6 +1,7 @@
 """A *trial* is a draw that is marked before it starts, and never counts. So it needs no row in the table.
 
-A slow or failing worker gets one at a time, until it shows itself sound. So does a job in an outage.
+A slow or failing worker gets one at a time, until it shows itself sound. So does a job in an outage,
+and a worker in each job that it fails.
 """
 
 import numpy as np
@@ -33,13 +34,22 @@ def review(state: State, now: float) -> None:
     has_outlived = draws.age[rows] > OUTLIVING * failed_s + OUTLIVING_S
     retries.note_success(state, rows[has_outlived], now)
     # One that nothing waits for any more only costs money.
-    is_long |= ~(jobs.is_out[job] | workers.is_failing[worker] | (workers.slowness[worker] > 1))
+    is_awaited = jobs.is_out[job] | workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
+    is_long |= ~is_awaited & (workers.slowness[worker] == 1)
     draws.phase[rows[is_long]] = ENDED
     draws.owe(rows[is_long], Do.STOP)
     rows = rows[~is_long]
 
+    _begin(state, rows, now)
+
+
+def _begin(state: State, rows: Array, now: float) -> None:
+    """Those that are due, beside these that go on."""
+    draws, jobs, workers, unfit = state.draws, state.jobs, state.workers, state.strikes.unfit
     is_sound, is_present = are_sound(state), are_present(state)
-    is_due = is_present & ~is_sound & (workers.trial_at <= now) & (workers.busy < workers.slots)
+    is_due = ~is_sound & (workers.busy < workers.slots)
+    is_due[list(unfit)] = True
+    is_due &= is_present & (workers.trial_at <= now)
     is_due[draws.worker[rows]] = False
     has_room = (jobs.left > 0) & (jobs.busy < jobs.max_running) & (jobs.rests_until <= now)
     has_room[draws.job[rows[jobs.is_out[draws.job[rows]]]]] = False
@@ -48,9 +58,10 @@ def review(state: State, now: float) -> None:
         if len(able := where(is_present & matrix[workers.kind, jobs.audience[job]])):
             _grant(state, job, worker := state.random.choice(able), now)
             is_due[worker] = False
-    for worker in where(is_due)[:MAX_TRIALS].tolist():
+    for worker in state.random.permutation(where(is_due))[:MAX_TRIALS].tolist():
         is_fit = has_room & (jobs.busy < jobs.max_running) & matrix[workers.kind[worker]][jobs.audience]
-        if len(fit := where(is_fit & ~jobs.is_out)):
+        fit = where(is_fit & ~jobs.is_out)
+        if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
             begun = fit[jobs.left[fit] < jobs.size[fit]]  # these have lengths to go by, and are known to work
             _grant(state, state.random.choice(begun if len(begun) else fit), worker, now)
 

@@ -22,6 +22,7 @@ def stop_barred(state: State, now: float) -> None:
 
 def tidy(state: State) -> None:
     draws, jobs, workers = state.draws, state.jobs, state.workers
+    state.strikes.keep(workers.fate == 0, jobs.stage == ACTIVE)
     if (is_spent := (jobs.stage != 0) & (jobs.stage != ACTIVE)).any():
         is_spent[draws.job] = False
         for token in jobs.token[is_spent].tolist():
