@@ -8,7 +8,7 @@ import pytest
 
 import clippool
 from clippool.ledger import admin
-from clippool.ledger.amendments import read_after
+from clippool.ledger.amendments import bar_earlier_releases, read_after
 from clippool.ledger.memory import MemoryStore
 from clippool.ledger.partitions import MAP_KEY
 from clippool.ledger.store import Txn
@@ -18,6 +18,7 @@ from clippool.model.spec import FORMAT
 from clippool.node.backup import backup_ledger, keeper
 from clippool.node.config import BackupSettings
 from clippool.node.local import LocalCluster
+from clippool.reducer import amending
 from tests.migration.releases import prefix_of
 from tests.migration.stored import unpack
 from tests.node.harness import command
@@ -40,6 +41,25 @@ def test_a_restore_by_an_earlier_release_erases_no_labels(tmp_path):
         done = subprocess.run([*prefix_of("0.13.0"), *restore], capture_output=True, text=True)
         assert asyncio.run(labels()) == [{"state": "retracted"}]
         assert done.returncode and "needs a later clippool" in done.stderr
+
+
+def test_a_first_burst_of_amendments_raises_the_barrier_once(monkeypatch):
+    async def counted(store):
+        calls.append(store)
+        await bar_earlier_releases(store)
+
+    async def burst(reducer):
+        change = Amendment(teams=["red"]).merged
+        await asyncio.gather(*(reducer.amender.amend((1, job), change) for job in range(200)))
+
+    async def scenario(world):
+        await staging.submit(world, "job")
+        await world.call(burst, "n0/0")
+        assert calls.count(calls[0]) == 1
+
+    calls = []
+    monkeypatch.setattr(amending, "bar_earlier_releases", counted)
+    staging.run(scenario)
 
 
 def test_a_ledger_that_has_lost_its_barrier_gets_it_again():

@@ -19,6 +19,7 @@ from clippool.reducer.deletions import TELL, Deletions
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
+from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import Tasks
 
 FOLLOW_EVERY_S = 2 * SLOW_TICK_S
@@ -46,6 +47,7 @@ class Amender:
         self._deletions, self._now, self._is_log_stale = deletions, ports.clock.now, False
         self._wall_ns, self._term_s = ports.clock.wall_ns, max(keep_reports_s / LOG_TERMS, FOLLOW_EVERY_S)
         self._log_term, self._has_barred = self._term(), False
+        self._barring = SharedReads[None]()
 
     async def read_first(self) -> None:
         while not self._known.are_read:
@@ -76,9 +78,15 @@ class Amender:
             self._tasks.once("barring earlier releases", self._bar_earlier_releases)
 
     async def _bar_earlier_releases(self) -> None:
+        """A burst of first amendments shares one try, or each would send transactions of its own."""
+
+        async def bar() -> None:
+            if not self._has_barred:
+                await bar_earlier_releases(self._store)
+                self._has_barred = True
+
         if not self._has_barred and self._maps.current.known_format >= BARRIER_FORMAT:
-            await bar_earlier_releases(self._store)
-            self._has_barred = True
+            await self._barring.get(None, bar)
 
     async def amend(
         self, job: JobPlace, change: Callable[[Amendment], Amendment], presence: Presence = PRESENT
