@@ -1,6 +1,6 @@
 """What a whole lab costs its task's leader, in a steady state and as a new leader takes over.
 
-    python -m benchmarks.cell_turn [WORKERS SLOTS MEAN_SECONDS JOBS]  # by default 5000 80 20 2000
+    python -m benchmarks.cell_turn [WORKERS SLOTS MEAN_SECONDS JOBS TURN_SECONDS]  # 5000 80 20 2000 0.02
 
 The cell is the real one, and the fleet and the store are scripted. They would crowd it out of the caches, so
 its calls are recorded, and timed as a second cell with the same seed repeats them.
@@ -14,6 +14,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from clippool.cell.cell import Cell
+from clippool.cell.interface import TURN_S
 from clippool.model.draws import Stage
 from tests.cell.fleet import Run
 from tests.cell.world import World
@@ -37,9 +38,10 @@ class Recorded(World):
         return calls
 
 
-def record(workers=5000, slots=80, mean_s=20, jobs=2000):
+def record(workers=5000, slots=80, mean_s=20, jobs=2000, turn_s=TURN_S):
     """By phase: a new cell's id if it has one, the calls, and how many rollouts they are for."""
     world, sizes = Recorded(mean_s), np.maximum(2e6 / np.arange(1, jobs + 1), 400)
+    world.turn_s = turn_s
     for size in np.random.default_rng(0).permutation(sizes):
         world.submit(int(size) // 20, 20, f"team{world.random.randrange(OWNERS)}")
     phases = {"adding the jobs": (world.cell.leader_id, world.take(), int(sizes.sum()))}
@@ -53,7 +55,7 @@ def record(workers=5000, slots=80, mean_s=20, jobs=2000):
     print(f"{len(world.starts) / HOLD_S:,.0f} a second, on {running / workers / slots:.1%} of the slots")
     draws = sum(len(job.at_stage(Stage.GRANTED)) for job in world.jobs.values())
     world.new_leader()
-    world.run(0.2)
+    world.run(0.2 + 2 * turn_s)
     return phases | {"taking over": (world.cell.leader_id, world.take(), draws)}
 
 

@@ -185,3 +185,23 @@ def test_a_worker_that_fails_one_job_gets_only_trials_of_it_and_runs_the_others(
     assert sum(one.worker is picky for one in world.starts_of(other)) > 120
     picky.task = world.task
     world.until(lambda: any(row.runner == picky.key for row in failed.at_stage(Stage.SCORED)), 30)
+
+
+@pytest.mark.parametrize("broken", [1, 2])
+def test_broken_workers_that_get_only_reruns_use_up_no_rollouts_attempts(broken):
+    world = World(lambda held, random: Run(15) if held.draw else error(), turn_s=0.1)
+    world.fleet(2, 10)
+    job = world.submit(20, 1, max_attempts=2)
+    world.until(lambda: len(job.lost) == 20)
+    for worker in world.workers:
+        worker.slots = 2
+    world.new_leader()
+    world.fleet(broken, 16, task=lambda held, random: error())
+    world.finish()
+    assert not unscored(job)
+
+
+def test_many_bad_rollouts_are_given_up_although_their_reruns_fail_in_a_row():
+    world = world_with({rollout: error(0.01) for rollout in range(0, 200, 5)}, turn_s=0.05)
+    job = world.submit(100)
+    assert world.finish() < 60 and unscored(job) == list(range(0, 200, 5)) and len(job.lost) < 5 * 40

@@ -7,6 +7,15 @@ about a worker or a hang can cost time or width, but cannot hide a bias.
 `hear` only notes what workers say. A turn decides what follows, and writes it to the `journal`. `answers`
 then sends each order whose changes are saved. Work that reads every draw is done in *sweeps* and *reviews*,
 which come less often as the fleet grows.
+
+| To change | See |
+|---|---|
+| What is kept | `tables`, `state`, and the rules in `invariants` |
+| Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
+| Taking up a job, and taking over its draws | `loading`, `matching` |
+| Who gets which rollout | `eligibility`, `shares`, `decks`, `goals`, `pace`, `dealing` |
+| How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
+| The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials`, `evidence` |
 """
 
 import math
@@ -58,11 +67,8 @@ class Cell:
 
     def add(self, job: Loaded, now: float) -> None:
         loading.add(self._state, job, now)
-        self._dealer.shares.is_stale, self._turn_at, self._sweep_at = (
-            True,
-            now,
-            min(self._sweep_at, self._swept_at + QUIET_S),
-        )
+        self._dealer.shares.is_stale, self._turn_at = True, now
+        self._sweep_at = min(self._sweep_at, self._swept_at + QUIET_S)  # it may be urgent
 
     def suspend(self, token: int, now: float) -> None:
         if self._state.jobs.stage[job := self._job(token)] == ACTIVE:
@@ -123,10 +129,8 @@ class Cell:
         if self._may_tidy:
             self._may_tidy = False
             upkeep.tidy(state)
-        has_work = state.jobs.count or state.workers.count
-        self._turn_at = (
-            now if changes else now + (QUIET_S if state.jobs.count else IDLE_S if has_work else math.inf)
-        )
+        pause_s = QUIET_S if state.jobs.count else IDLE_S if state.workers.count else math.inf
+        self._turn_at = now if changes else now + pause_s
         return changes
 
     def _sweep(self, now: float) -> None:
@@ -151,9 +155,8 @@ class Cell:
             self._weigh_at = now + WEIGH_S_PER_RECORD * evidence.review(state, running)
             self._found += evidence.convict(state)
             self._may_tidy = True  # no record names a row that has gone
-        self._review_at = now + max(
-            MIN_REVIEW_S, REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups
-        )
+        pause_s = max(REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups)
+        self._review_at = now + max(pause_s, MIN_REVIEW_S)
 
     def on_saved(self, jobs: Tokens, number: int, now: float) -> None:
         self._state.journal.on_saved(self._state.jobs_of(jobs), number, now)

@@ -37,6 +37,13 @@ def are_sound(state: State) -> Array:
     return flags
 
 
+def sound_workers(state: State) -> Array:
+    """By job: how many may run it."""
+    matrix = state.eligibility.matrix
+    counts: Array = totals(state.workers.kind, are_sound(state), len(matrix)) @ matrix
+    return counts.take(state.jobs.audience)
+
+
 class Dealer:
     def __init__(self, state: State) -> None:
         self._state, self.shares = state, Shares(state)
@@ -56,6 +63,12 @@ class Dealer:
         if self.supply.any():
             target = workers.target if state.lag_s <= BEHIND_S else workers.slots
             self.fill(np.maximum(target - workers.busy, 0) * are_sound(state), self.supply > 0, now)
+            if (is_slow := workers.slowness > 1).any():  # they run the jobs that no other may
+                room = np.maximum(workers.slots - workers.busy, 0) * (
+                    is_slow & ~workers.is_failing & workers.is_linked
+                )
+                if (are_left := (self.supply > 0) & (sound_workers(state) == 0)).any():
+                    self.fill(room, are_left, now)
 
     def fill(self, room: Array, are_wanted: Array, now: float) -> None:
         """Deal the wanted jobs to so many seats of each worker."""
@@ -147,8 +160,8 @@ class Dealer:
         again, is_kept = where(rank < reruns), np.ones(len(job), bool)
         if len(again):
             rows[again] = self._reruns[taken := at[first[again] + rank[again]]]
-            self._reruns, has_others = np.delete(self._reruns, taken), np.count_nonzero(are_sound(state)) > 1
-            is_kept[again] = retries.may_run_on(state, rows[again], worker[again], bool(has_others), now)
+            self._reruns, has_others = np.delete(self._reruns, taken), sound_workers(state)[job[again]] > 1
+            is_kept[again] = retries.may_run_on(state, rows[again], worker[again], has_others, now)
         return rank - reruns, is_kept
 
     def are_passing(self) -> Array:

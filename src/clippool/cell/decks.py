@@ -48,11 +48,8 @@ def _packs(spec: Spec, fresh_bits: Array | None, random: np.random.Generator) ->
 
 def _looks(spec: Spec, fresh_bits: Array | None) -> list[Array]:
     """The first card of each shard that has a fresh rollout, by look. With no goal there is one look."""
-    per_shard, shards, ends = (
-        spec.planned_rollouts or 1,
-        order_of(spec),
-        np.array(looks_of(spec)[:-1], np.intp),
-    )
+    per_shard, shards = spec.planned_rollouts or 1, order_of(spec)
+    ends = np.array(looks_of(spec)[:-1], np.intp)
     firsts = (shards * per_shard | spec.group_index()[shards] << GROUP_SHIFT).astype(np.uint32)
     if fresh_bits is not None:
         is_fresh = np.unpackbits(fresh_bits, count=spec.shards * per_shard).reshape(-1, per_shard)

@@ -89,11 +89,8 @@ def _bet(state: State, ripe: Array) -> None:
 def _chances(state: State, worker: Array, partner: Array, job: Array) -> Array:
     """That each pair is kept, for the first of its workers."""
     workers, matrix, testifies = state.workers, state.eligibility.matrix, state.eligibility.testifies
-    kind, other, audience = (
-        workers.kind.take(worker),
-        workers.kind.take(partner),
-        state.jobs.audience.take(job),
-    )
+    kind, other = workers.kind.take(worker), workers.kind.take(partner)
+    audience = state.jobs.audience.take(job)
     slots = np.maximum(workers.slots, 1)
     is_witness = are_present(state) & (workers.slowness == 1)
     witnesses = (testifies.T * totals(workers.kind, slots * is_witness, len(matrix))) @ matrix

@@ -74,9 +74,8 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     ends = ends.compress(are_first(rows.take(ends)))
     at, rows, kind = at.take(ends), rows.take(ends), kind.take(ends)
     events, earlier_s = events.take(at), draws.age.take(rows)
-    kind[(kind == DENIED) & (draws.told.take(rows) == STARTED)] = (
-        Happened.STOPPED
-    )  # a start is not taken back
+    is_taken_back = (kind == DENIED) & (draws.told.take(rows) == STARTED)
+    kind[is_taken_back] = Happened.STOPPED
     if len(brief := where(draws.told.take(rows) == 0)):
         draws.began[rows[brief]] = frames.heads["clock_s"][frames.frame[at[brief]]] - events["seconds"][brief]
     draws.told[rows], draws.age[rows], draws.cause[rows] = kind, events["seconds"], events["cause"]

@@ -88,11 +88,8 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed
     jobs.priority[job], jobs.accepted_ms[job] = spec.priority, loaded.accepted_ms
     jobs.generation[job], jobs.unspared[job] = loaded.generation, 0
-    jobs.size[job], jobs.per_shard[job], jobs.metrics[job] = (
-        spec.shards * per_shard,
-        per_shard,
-        len(names) or 1,
-    )
+    jobs.size[job], jobs.per_shard[job] = spec.shards * per_shard, per_shard
+    jobs.metrics[job] = len(names) or 1
     jobs.max_running[job], jobs.max_attempts[job] = spec.max_running or NO_LIMIT, spec.max_attempts
     jobs.deadline_s[job], jobs.cleanup_s[job] = spec.deadline_s, spec.cleanup_s or DEFAULT_CLEANUP_S
     jobs.has_range[job], jobs.may_hedge[job] = bool(spec.first_range), spec.redundancy != "none"
@@ -183,6 +180,8 @@ def _learn(state: State, job: int, scored: Draws, group_of: Array, weight: float
     jobs = np.full(len(table), job)
     scores.tally(state, jobs, group, scored.score_matrix.ravel(), weight)
     is_timed = (table["cause"] == 0) & (table["seconds"] >= 0)
+    if is_timed.any():
+        state.jobs.sound_rollout[job] = table["rollout"][is_timed.argmax()]
     lengths.tally(state, state.groups.first[job] + group[is_timed], table["seconds"][is_timed], weight)
 
 

@@ -59,10 +59,8 @@ def note(
     if (gap_s := now - state.heard_at) < MAX_TURN_S and len(heard) > MEMORY_DRAWS:
         state.turn_s += (max(gap_s, TURN_S) - state.turn_s) / 8
     kept = math.exp((state.heard_at - now) / MEMORY_S - count / (state.draws.count + MEMORY_DRAWS))
-    state.ends, state.exposure_s = (
-        kept * state.ends + count,
-        kept * state.exposure_s + float(exposure_s.sum()),
-    )
+    state.ends = kept * state.ends + count
+    state.exposure_s = kept * state.exposure_s + float(exposure_s.sum())
     state.longest_s = max(kept * state.longest_s, float(longest_s))
 
     slots = workers.slots[heard]

@@ -7,24 +7,29 @@ worker died. But a bad rollout fails alone, so a streak of failures points to so
 - On one worker, to that worker, which is then *failing*.
 - On one worker in one job, to that pair, as `strikes` counts.
 
-Each gets only `trials` until something succeeds, and its failures use up no attempts.
+Each gets only `trials` until something succeeds. An outage's failures use up no attempts. Nor do a worker's,
+once it has failed a trial too.
 """
 
 import numpy as np
 
 from clippool.cell import ending
-from clippool.cell.columns import Array, distinct, where
+from clippool.cell.columns import Array, where
 from clippool.cell.state import State
 from clippool.cell.strikes import STREAK
 from clippool.cell.tables import QUEUED
 
 FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
 RETRIES_PER_DEADLINE = 30
-OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
+OTHERS_FIRST_S = (
+    1.0  # a worker leaves the retry of its own failure to others for this long, or longer if the last
+)
 PASS_S = 0.1  # a rerun that was passed over lets other work go first for this long
 SUSPECT_DEATHS = 2  # one is most often the worker's own
 DEATHS_PER_FAILURE = 2
 SEPARATION = 6  # each death past the first divides by this the share of a worker's slots that suspects get
+TRIAL_LENGTHS, TRIAL_S = 4, 30.0  # a trial ends within so many times a failure's age, and so much more
+PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
 SEVERAL = -1
 
 
@@ -35,6 +40,7 @@ def longest_wait_s(state: State, jobs: Array) -> Array:
 
 def note_success(state: State, rows: Array, now: float) -> None:
     jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
+    jobs.sound_rollout[job] = state.draws.rollout.take(rows)
     recovered = job[jobs.is_out[job]]
     jobs.recovered_at[recovered] = jobs.rests_until[recovered] = now
     jobs.streak[job] = jobs.streak_worker[job] = jobs.handed_back[job] = jobs.is_out[job] = 0
@@ -56,23 +62,28 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     job, worker, is_first = draws.job[rows], draws.worker[rows], ~draws.has_failed[rows]
     np.minimum.at(jobs.failed_s, job, draws.age[rows])
     np.minimum.at(workers.failed_s, worker, draws.age[rows])
-    _extend_streaks(state, job[is_first], worker[is_first], now)
+    # One or two shards that have never scored may just be bad.
+    is_wide = (jobs.size[job] >= STREAK * jobs.per_shard[job]) | (jobs.left[job] < jobs.size[job])
+    _note_outages(state, job[is_wide & is_first], worker[is_wide & is_first], now)
+    _note_streaks(state, job[is_own := is_wide & ~jobs.is_out[job]], worker[is_own], now)
     is_excused = jobs.is_out[job] | (draws.at[rows] < jobs.recovered_at[job])
-    is_excused |= workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
+    is_excused |= _are_suspected(state, worker, job) & (workers.trials[worker] < 0)
     draws.failures[rows] += ~is_excused
-    draws.has_failed[rows], failures = True, draws.failures[rows]
+    draws.has_failed[rows], failures, most = True, draws.failures[rows], jobs.max_attempts[job]
     wait_s = FIRST_RETRY_S * 2.0 ** (failures.clip(1, 16) - 1)
     wait_s = np.minimum(np.minimum(wait_s, MAX_RETRY_S), longest_wait_s(state, job))
-    # A first failure may yet turn out to have begun a streak, so even its last attempt waits.
-    wait_s *= is_first | (failures < jobs.max_attempts[job])
+    wait_s *= is_first | (failures < most)  # a first failure may yet turn out to have begun a streak
     wait_s += jobs.cleanup_s[job] * (draws.is_busy[rows] & ~jobs.may_hedge[job])
+    others_first_s = np.where(failures + 1 < most, OTHERS_FIRST_S, longest_wait_s(state, job))
+    is_rerun = draws.rerun[rows] > 0
     reruns = ending.lose(state, rows, cause, now + wait_s)
-    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
+    draws.shuns_until[reruns] = draws.at[reruns] + others_first_s[is_rerun]
+    draws.is_charged[reruns] = ~is_excused[is_rerun]
 
 
-def _extend_streaks(state: State, job: Array, worker: Array, now: float) -> None:
-    """By draws that are their rollouts' first to fail."""
-    draws, jobs, workers = state.draws, state.jobs, state.workers
+def _note_outages(state: State, job: Array, worker: Array, now: float) -> None:
+    """By draws that are their rollouts' first to fail. A job's last reruns may all be bad."""
+    jobs, workers = state.jobs, state.workers
     np.add.at(jobs.streak, job, 1)
     is_unset = jobs.streak_worker[job] == 0
     jobs.streak_worker[job[is_unset]] = worker[is_unset]
@@ -80,25 +91,40 @@ def _extend_streaks(state: State, job: Array, worker: Array, now: float) -> None
         jobs.streak_worker[job[jobs.streak_worker[job] != worker]] = SEVERAL
     else:
         jobs.streak_worker[job] = SEVERAL  # the last worker is not to blame, as far as anything can show
-    # One or two shards that have never scored may just be bad.
-    is_wide = (jobs.size[job] >= STREAK * jobs.per_shard[job]) | (jobs.left[job] < jobs.size[job])
-    is_streak = is_wide & (jobs.streak[job] >= STREAK)
-    out = distinct(job[is_streak & (jobs.streak_worker[job] == SEVERAL) & ~jobs.is_out[job]])
-    jobs.is_out[out], jobs.troubled_since[out], jobs.rests_until[out] = True, now, now
-
-    is_own = is_wide & ~jobs.is_out[job]
-    job, worker, had_streak = job[is_own], worker[is_own], state.strikes.have_streaks(worker, job)[is_own]
-    np.add.at(workers.streak, worker, 1)
-    state.strikes.add(worker, job)
-    is_failing = workers.streak[worker] >= STREAK
-    is_new = is_failing & ~workers.is_failing[worker] | state.strikes.have_streaks(worker, job) & ~had_streak
-    workers.is_failing[worker[is_failing]] = True
-    workers.trials[worker[is_new]], workers.trial_at[worker[is_new]] = 0, now
-    if len(out) or is_new.any():  # the streak's first failures are excused too
+    if len(
+        out := job[(jobs.streak[job] >= STREAK) & (jobs.streak_worker[job] == SEVERAL) & ~jobs.is_out[job]]
+    ):
+        jobs.is_out[out], jobs.troubled_since[out], jobs.rests_until[out] = True, now, now
         state.strikes.keep(workers.key > 0, ~jobs.is_out)
-        queued = state.in_phase(QUEUED)
-        queued = queued[np.isin(draws.job[queued], out) | np.isin(draws.loser[queued], worker[is_new])]
-        draws.failures[queued[draws.failures[queued] == 1]] = 0
+        queued = state.draws.queued.peek()
+        _excuse(state, queued[np.isin(state.draws.job[queued], out) & (state.draws.failures[queued] == 1)])
+
+
+def _note_streaks(state: State, job: Array, worker: Array, now: float) -> None:
+    workers, was_suspected = state.workers, _are_suspected(state, worker, job)
+    np.add.at(workers.streak, worker, 1)
+    workers.is_failing[worker] |= workers.streak[worker] >= STREAK
+    state.strikes.add(worker, job)
+    new = worker[_are_suspected(state, worker, job) & ~was_suspected]
+    workers.trials[new], workers.trial_at[new] = 0, now
+
+
+def _are_suspected(state: State, worker: Array, job: Array) -> Array:
+    flags: Array = state.workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
+    return flags
+
+
+def excuse_workers(state: State, workers: Array) -> None:
+    """These have failed their trials too, so their last failures were not the rollouts' doing."""
+    if len(workers):
+        queued = state.draws.queued.peek()
+        _excuse(state, queued[np.isin(state.draws.loser[queued], workers)])
+
+
+def _excuse(state: State, rows: Array) -> None:
+    rows = rows[state.draws.is_charged[rows] & (state.draws.phase[rows] == QUEUED)]
+    state.draws.failures[rows] -= 1
+    state.draws.is_charged[rows] = False
 
 
 def hand_back(state: State, rows: Array, now: float) -> None:
@@ -123,15 +149,24 @@ def due_reruns(state: State, now: float) -> Array:
     draws.queued.add(rows := rows.compress(draws.phase.take(rows) == QUEUED))
     rows = rows.compress(draws.at.take(rows) <= now)
     most = state.jobs.max_attempts[draws.job[rows]]
-    is_spent = (draws.failures[rows] >= most) | (
-        draws.deaths[rows] >= DEATHS_PER_FAILURE * np.maximum(most, 3)
-    )
+    is_spent = draws.deaths[rows] >= DEATHS_PER_FAILURE * np.maximum(most, 3)
+    has_no_try = draws.failures[rows] >= most
+    if len(at := where(has_no_try)):
+        # One whose last worker is suspected awaits that worker's trial. If none ends, it gets another try.
+        spent, loser, job = rows[at], draws.loser[rows[at]], draws.job[rows[at]]
+        is_awaited = _are_suspected(state, loser, job) & draws.is_charged[spent]
+        is_spent[at[~is_awaited]] = True
+        trial_s = np.minimum(
+            TRIAL_LENGTHS * state.workers.failed_s[loser] + TRIAL_S, PATIENCE * state.jobs.deadline_s[job]
+        )
+        _excuse(
+            state, spent[is_awaited & ((now > draws.at[spent] + trial_s) | (state.workers.slots[loser] == 0))]
+        )
     ending.give_up(state, rows[is_spent])
-    kept: Array = rows[~is_spent]
-    return kept
+    return rows.compress(~is_spent & ~has_no_try)
 
 
-def may_run_on(state: State, reruns: Array, worker: Array, has_others: bool, now: float) -> Array:
+def may_run_on(state: State, reruns: Array, worker: Array, has_others: Array, now: float) -> Array:
     """Whether each rerun may go to the worker that it drew. Those that may not are put off."""
     draws = state.draws
     may_run: Array = ~((draws.loser[reruns] == worker) & (now < draws.shuns_until[reruns]) & has_others)

@@ -28,10 +28,8 @@ def fail_unfit(state: State, rows: Array) -> None:
         for at in where(counts != metrics).tolist()
     }
     rows, metrics = rows[counts == metrics], metrics[counts == metrics]
-    values, places = (
-        values_of(draws.scores[rows].tolist()),
-        _places(state, draws.job[rows], draws.group[rows]),
-    )
+    values = values_of(draws.scores[rows].tolist())
+    places = _places(state, draws.job[rows], draws.group[rows])
     low, high = moments.low[places], moments.high[places]
     if len(unfit := where((values < low) | (values > high))):
         for at, row in zip(unfit.tolist(), rows.repeat(metrics)[unfit].tolist(), strict=True):

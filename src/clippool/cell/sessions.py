@@ -99,11 +99,8 @@ def _claim(state: State, greeted: Array, hellos: list[Hello], now: float) -> Non
     state.seats.resize(greeted, sizes)
     rows = state.seats.draw[state.seats.first[workers] + seats] = draws.add(len(held))
     draws.phase[rows], draws.job[rows], draws.seat[rows], draws.at[rows] = CLAIMED, jobs, seats, now
-    draws.rollout[rows], draws.draw[rows], draws.session[rows] = (
-        held["rollout"],
-        held["draw"],
-        held["session"],
-    )
+    for name in "rollout", "draw", "session":
+        getattr(draws, name)[rows] = held[name]
     state.occupy(rows, workers)
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from clippool.cell import ending
 from clippool.cell.columns import Array, distinct, where
-from clippool.cell.dealing import are_present, are_sound
+from clippool.cell.dealing import are_present, sound_workers
 from clippool.cell.lengths import Running, bins_of
 from clippool.cell.state import State
 from clippool.cell.tables import BINS, BINS_AN_OCTAVE, MIN_WORKERS, OPEN, SHIFTS
@@ -24,10 +24,7 @@ LEAST_FINISHED = 0.2  # is added to O, since no slowness explains a worker that 
 LIKE_DRAWS = 16  # the weight of the other odd workers' finished draws, in a worker's slowness
 MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
 PAUSE_S = 1.0  # a busy machine can hold up all its draws for this long, which shows nothing of its speed
-MEMORY_SLOTS, MEMORY_DRAWS = (
-    2,
-    16,
-)  # a worker's finished draws fade over so many for each slot, and so many more
+MEMORY_SLOTS, MEMORY_DRAWS = 2, 16  # a worker's finished draws fade over so many for each slot, and more
 FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 
@@ -156,15 +153,15 @@ def _stop(state: State, running: Running, now: float) -> None:
     draws, jobs, workers = state.draws, state.jobs, state.workers
     at = where((workers.slowness[running.worker] > 1) & (draws.phase[running.rows] == OPEN))
     rows, slowness = running.rows[at], workers.slowness[running.worker[at]]
-    job, matrix = draws.job[rows], state.eligibility.matrix
-    has_others = matrix[distinct(workers.kind[are_sound(state)])].sum(0)[jobs.audience[job]] > 0
+    job = draws.job[rows]
     ages_s = running.age_s[at] / slowness
     beside = np.minimum(np.expm1(hazards(state, running.group[at], bins_of(ages_s))), 1)
     quick = np.bincount(job, beside * (slowness <= FAR_SLOWER), jobs.capacity)[job]
     may_stop = (slowness > FAR_SLOWER) | (
         quick <= np.maximum(QUICK_DRAWS * np.sqrt(jobs.size[job]), MIN_QUICK_DRAWS)
     )
-    may_stop &= has_others & jobs.may_hedge[job] & ((jobs.left - jobs.kept_back)[job] <= 2 * jobs.busy[job])
+    may_stop &= (sound_workers(state) > 0)[job] & jobs.may_hedge[job]
+    may_stop &= (jobs.left - jobs.kept_back <= 2 * jobs.busy)[job]
     at = at[may_stop]
     note_ended(state, running.worker[at], running.group[at], running.age_s[at], is_finished=False)
     ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)

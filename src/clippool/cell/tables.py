@@ -47,6 +47,7 @@ class DrawTable(Table):
     deaths = column(np.int16)  # of its workers or their processes, which it may have caused
     has_failed = column(bool)  # even if that was excused
     loser = column(np.intp)  # of a queued one: the worker of the draw before it
+    is_charged = column(bool)  # the failure of that draw is among its `failures`
     shuns_until = column(np.float64, -math.inf)  # until then it is not dealt to that worker
 
     # What its worker has told
@@ -125,6 +126,7 @@ class JobTable(Table):
     saved = column(np.intp)
     saving_since = column(np.float64)  # when it last had all saved, or saved some
 
+    sound_rollout = column(np.intp, -1)  # one that has scored
     streak = column(np.intp)  # of first failures, since its last score
     streak_worker = column(np.intp)  # the one that had them all, or -1
     failed_s = column(np.float32, math.inf)  # the least age of those failures
@@ -216,6 +218,7 @@ class Groups(Arena):
     p99_s = column(np.float32, math.inf)
     ripe_s = column(np.float32, math.inf)  # by this age nearly all have ended
     hung = column(np.intp)  # draws that got the declared score at a learnt limit, and may have been only slow
+    was_waited_for = column(bool)
     is_probed = column(bool)
 
 

@@ -20,13 +20,12 @@ QUICK_HAZARD = 1.0  # a trial is quick if half of its length has no more than th
 FIRST_WAIT_S, MAX_WAIT_S = 0.25, 60.0
 OUTLIVING, OUTLIVING_S = 3, 10.0  # a trial works once it is so many times as old as a failure, and more
 MAX_TRIALS = 64  # that begin at one review
-PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
 
 
 def review(state: State, now: float) -> None:
     draws, jobs, workers = state.draws, state.jobs, state.workers
     rows = state.in_phase(TRIAL)
-    is_long = draws.age[rows] > PATIENCE * jobs.deadline_s[draws.job[rows]]
+    is_long = draws.age[rows] > retries.PATIENCE * jobs.deadline_s[draws.job[rows]]
     is_long |= (workers.slowness[draws.worker[rows]] > 1) & ~_are_quick(state, rows)
     _rest(state, rows[is_long], now)
     job, worker = draws.job[rows], draws.worker[rows]
@@ -38,9 +37,7 @@ def review(state: State, now: float) -> None:
     is_long |= ~is_awaited & (workers.slowness[worker] == 1)
     draws.phase[rows[is_long]] = ENDED
     draws.owe(rows[is_long], Do.STOP)
-    rows = rows[~is_long]
-
-    _begin(state, rows, now)
+    _begin(state, rows[~is_long], now)
 
 
 def _begin(state: State, rows: Array, now: float) -> None:
@@ -56,7 +53,8 @@ def _begin(state: State, rows: Array, now: float) -> None:
     matrix = state.eligibility.matrix
     for job in where(has_room & jobs.is_out)[:MAX_TRIALS].tolist():
         if len(able := where(is_present & matrix[workers.kind, jobs.audience[job]])):
-            _grant(state, job, worker := state.random.choice(able), now)
+            idle = able[workers.busy[able] < workers.slots[able]]
+            _grant(state, job, worker := state.random.choice(idle if len(idle) else able), now)
             is_due[worker] = False
     for worker in state.random.permutation(where(is_due))[:MAX_TRIALS].tolist():
         is_fit = has_room & (jobs.busy < jobs.max_running) & matrix[workers.kind[worker]][jobs.audience]
@@ -67,9 +65,10 @@ def _begin(state: State, rows: Array, now: float) -> None:
 
 
 def _grant(state: State, job: int, worker: int, now: float) -> None:
-    """Of any rollout, since those that are left may be the bad ones."""
+    """Of a rollout that is known to work. If there is none, or for a slow worker, of any."""
     draws, jobs, rows = state.draws, state.jobs, state.draws.add(1)
-    rollout = state.random.integers(jobs.size[job])
+    if (rollout := jobs.sound_rollout[job]) < 0 or state.workers.slowness[worker] > 1:
+        rollout = state.random.integers(jobs.size[job])
     draws.phase[rows], draws.job[rows], draws.at[rows] = TRIAL, job, now
     draws.owe(rows, Do.GRANT)
     draws.rollout[rows], draws.draw[rows] = rollout, FIRST_TRIAL + state.random.integers(FIRST_TRIAL // 2)
@@ -87,16 +86,18 @@ def _are_quick(state: State, rows: Array) -> Array:
 def judge(state: State, rows: Array, now: float) -> None:
     """These trials have ended."""
     draws, workers, told = state.draws, state.workers, state.draws.told[rows]
-    has_failed = told == Happened.FAILED.value
-    has_worked = (told == Happened.SCORED.value) | has_failed & ending.have_declared_scores(
+    is_declared = (told == Happened.FAILED.value) & ending.have_declared_scores(
         state, rows, draws.cause[rows]
     )
+    has_worked = (told == Happened.SCORED.value) | is_declared
+    has_run = (told != Happened.DENIED.value) & (told != Happened.HANDED_BACK.value)
     retries.note_success(state, rows[has_worked], now)
     is_quick = has_worked & _are_quick(state, rows)
     quick = draws.worker[rows[is_quick & (state.groups.count[state.group_rows(rows)] > 0)]]
     workers.trials[quick] = np.maximum(workers.trials[quick], 0) + 1
     slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
     _rest(state, rows[~is_quick], now)
+    retries.excuse_workers(state, draws.worker[rows[has_run & ~has_worked]])
     draws.phase[rows] = ENDED
     draws.owe(rows, Do.FORGET)
     state.drop(rows[draws.seat[rows] == NO_SEAT])
