@@ -25,7 +25,7 @@ With a turn each 20 ms, the profile was mostly fixed costs: numpy calls in the l
 | A turn each 20 ms | 2.04 | 0.65 |
 | Up to 80 ms, as the turn's cost says, with gates on the same grid (`dispatch/turns.py`) | 1.57 | 0.45 |
 
-The price is latency. From a whole job's last rollout to its result took 0.06 s before, and 0.11 s after, at the median. The grid's own gain was not measured.
+The price is latency. From a whole job's last rollout to its result took 0.06 s before and 0.11 s after, at the medians of only 3 and 18 jobs. The grid's own gain was not measured.
 
 ## Where the time goes
 
