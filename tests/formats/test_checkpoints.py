@@ -114,9 +114,10 @@ def with_ids_of_rollouts(folder):
         write(folder / f"{step}.jsonl", *(one | {"rollout_id": one["output"]} for one in rows(passed)))
 
 
-def as_epochs(folder):
+def test_epochs_with_clearly_other_scores_get_a_note(tmp_path):
     epochs = (one for at, passed in enumerate(PASSED.values()) for one in rows(passed, 1, epoch=at))
-    write(folder / "a.jsonl", *epochs)
+    [note] = read_files(write(tmp_path / "a.jsonl", *epochs)).notes
+    assert "from 0.2 " in note and "to 0.8 " in note and "epochs of training" in note
 
 
 def as_harbor_jobs(folder):
@@ -131,7 +132,7 @@ def as_promptfoo_lines(folder):
 
 @pytest.mark.parametrize(
     "layout",
-    [in_one_file, in_order_of_ending, with_ids_of_rollouts, as_epochs, as_harbor_jobs, as_promptfoo_lines],
+    [in_one_file, in_order_of_ending, with_ids_of_rollouts, as_harbor_jobs, as_promptfoo_lines],
 )
 def test_unnamed_checkpoints_are_refused_though_the_last_is_middling(tmp_path, layout):
     layout(tmp_path)

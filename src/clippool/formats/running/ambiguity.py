@@ -66,6 +66,7 @@ OPTIONS = (
     "Pass --repeats last if the later rows are reruns, --repeats rollouts if they are further rollouts, "
     "or --repeats apart if each file has other tasks"
 )
+_ONE_AT_A_TIME = f"Give one at a time. {OPTIONS}"
 
 
 def check_plan(rollouts: Rollouts, rules: Rules) -> None:
@@ -187,30 +188,41 @@ def _are_steps(rollouts: Rollouts, word: str, labels: Labels) -> bool:
 
 
 def _check_files_and_epochs_agree(rollouts: Rollouts, rules: Rules) -> None:
-    """A file for each checkpoint may have its rows in any order, and an `epoch` may be one of training."""
+    """A file for each checkpoint may have its rows in any order, and an `epoch` may be one of training.
+
+    The second only gets a note, since a team may number its rollouts in the order in which they ended.
+    """
     table, plan = rollouts.table, rollouts.plan
-    turns = [table.labels((FILE,)).code] if len(table.files) > 1 else []
-    if plan.format == PLAIN.format and "rollout" not in rules.named:
-        turns += [table.labels((one,)).code for one in plan.of("rollout") if plain(one) == "epoch"]
-    if not turns or plan.of("worker"):  # workers are compared with each other when they are pooled
+    is_guess = plan.format == PLAIN.format and "rollout" not in rules.named
+    epochs = tuple(one for one in plan.of("rollout") if is_guess and plain(one) == "epoch")
+    if not (epochs or table.files[1:]) or plan.of("worker"):  # workers are compared when they are pooled
         return
     rows = np.flatnonzero(rollouts.shard >= 0)
     task = combined(rollouts.shard[rows], rollouts.task.code[rows], rollouts.attempt[rows])
     if plan.of("rollout"):  # a repeated rollout counts once
         once = np.sort(first_rows(combined(task, rollouts.run.code[rows], rollouts.rollout.code[rows])))
         rows, task = rows[once], task[once]
-    for turn in turns:
-        if passes.are_even(task, turn[rows]):
-            _check_turns_agree(table, rows, task, turn[rows], rollouts.scores[rows, 0])
+
+    def gap_between(headings: Headings) -> str | None:
+        turn = table.labels(headings).code[rows]
+        is_even = passes.are_even(task, turn)
+        return _gap_between(table, rows, task, turn, rollouts.scores[rows, 0]) if is_even else None
+
+    if table.files[1:] and (gap := gap_between((FILE,))):
+        raise Invalid(f"{gap}. {_ONE_AT_A_TIME}")
+    if epochs and (gap := gap_between(epochs)):
+        table.notes.append(f"{gap}. If {shown(epochs[0])} counts epochs of training, choose one with --where")
 
 
-def _check_turns_agree(table: Table, rows: Ints, task: Ints, turn: Ints, scores: Floats) -> None:
-    if found := passes.differ(task, turn, scores):
-        worst, best = (f"{one.mean:.3g} (starting at {table.place(rows[one.first_row])})" for one in found)
-        raise Invalid(
-            f"the passes over these tasks score from {worst} to {best}. That is too far apart for rollouts "
-            f"of one model, so they may be of several checkpoints. Give one at a time. {OPTIONS}"
-        )
+def _gap_between(table: Table, rows: Ints, task: Ints, turn: Ints, scores: Floats) -> str | None:
+    """A sentence on the worst and the best pass, if they differ beyond chance."""
+    if not (found := passes.differ(task, turn, scores)):
+        return None
+    worst, best = (f"{one.mean:.3g} (starting at {table.place(rows[one.first_row])})" for one in found)
+    return (
+        f"the passes over these tasks score from {worst} to {best}. That is too far apart for rollouts "
+        "of one model, so they may be of several checkpoints"
+    )
 
 
 def _suggests(heading: str) -> tuple[bool, bool]:
@@ -446,8 +458,9 @@ def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) 
             f"{changes.mean():+.3g}, which is too much for further rollouts of one run. {OPTIONS}"
         )
     turn = stretch - stretch[first_rows(shard)][shard]
-    if turn.max() > 1 and (np.diff(turn[np.argsort(order)]) >= 0).all():  # the last may be a middling one
-        _check_turns_agree(table, order, shard, turn, scores[order])
+    are_in_turn = turn.max() > 1 and (np.diff(turn[np.argsort(order)]) >= 0).all()
+    if are_in_turn and (gap := _gap_between(table, order, shard, turn, scores[order])):
+        raise Invalid(f"{gap}. {_ONE_AT_A_TIME}")  # the last is a middling one
     if changes.any():
         table.notes.append(
             f"{again} from {table.place(last)} on, and those rows count as further rollouts; "
