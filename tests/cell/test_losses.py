@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from clippool.model.causes import Cause
-from clippool.model.draws import SUSPICIONS, Stage
+from clippool.model.causes import SUSPICIONS, Cause
+from clippool.model.draws import Stage
 from clippool.wire.fleet import Happened
 from tests.cell.fleet import Run
 from tests.cell.test_frames import started

@@ -6,9 +6,9 @@ from itertools import groupby
 import numpy as np
 from msgspec import UNSET
 
-from clippool.model.causes import Cause
+from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import DRAW, SUSPICIONS, Draws, Runner, Stage
+from clippool.model.draws import DRAW, Draws, Runner, Stage
 from clippool.model.note import Note
 from clippool.model.provenance import CENSORING_CAUSES, LostDraw, source_key
 from clippool.model.rollouts import Packer, ReportedRollout

@@ -1,6 +1,11 @@
 """Why a draw gave no score of its own, as a column holds it. `provenance.LossCause` explains each."""
 
 from enum import IntEnum
+from typing import get_args
+
+from clippool.model.provenance import Suspicion
+
+SUSPICIONS: tuple[Suspicion | None, ...] = (None, *get_args(Suspicion))
 
 
 class Cause(IntEnum):

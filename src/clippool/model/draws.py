@@ -13,18 +13,15 @@ That draw counts, and the LOST ones before it are the rollout's lost draws.
 import hashlib
 from collections.abc import Iterator, Mapping
 from enum import IntEnum
-from typing import get_args
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.provenance import Suspicion
-from clippool.model.spans import gather_text
 from clippool.model.spec import key_of
+from clippool.model.text_spans import gather_text
 
 DRAWS_FORMAT = 14
-SUSPICIONS: tuple[Suspicion | None, ...] = (None, *get_args(Suspicion))
 
 
 class Stage(IntEnum):
@@ -48,7 +45,7 @@ DRAW = np.dtype(
         ("stage", "u1"),
         ("cause", "u1"),  # a `model.causes.Cause`: why it was lost, or which declared score it has
         ("cut_short", "?"),  # as in `LostDraw`
-        ("suspect", "u1"),  # its place in SUSPICIONS
+        ("suspect", "u1"),  # its place in `model.causes.SUSPICIONS`
     ]
 )
 # How long an open draw is known to have run. Replicas keep these in memory, outside the log and the digest.

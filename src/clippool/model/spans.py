@@ -5,8 +5,6 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model._spans import gather
-
 Ints = NDArray[np.intp]
 Item = TypeVar("Item", bound=np.generic)
 
@@ -20,11 +18,6 @@ def spans(firsts: Ints, sizes: Ints) -> Ints:
     ends = sizes.cumsum()
     numbers: Ints = np.arange(ends[-1] if len(ends) else 0) + (firsts - ends + sizes).repeat(sizes)
     return numbers
-
-
-def gather_text(text: bytes | bytearray | NDArray[np.generic], firsts: Ints, sizes: Ints) -> bytes:
-    """Those ranges of bytes, one after another. Raises `ValueError` for one that is outside the text."""
-    return gather(text, np.ascontiguousarray(firsts, np.intp), np.ascontiguousarray(sizes, np.intp))
 
 
 def gather_spans(flat: NDArray[Item], firsts: Ints, sizes: Ints) -> NDArray[Item]:

@@ -6,8 +6,8 @@ at the age of the draw that it replaces. A wave does neither. The interval allow
 
 import numpy as np
 
+from clippool.model.causes import SUSPICIONS
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import SUSPICIONS
 from clippool.pooling.reports import Floats, Ints, Mask, count
 
 PER_DEATH, PER_REPEAT = 4, 16  # the suspect draws that one lone death makes unknown, or one such stand-in

@@ -8,8 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.causes import Cause
-from clippool.model.draws import SUSPICIONS
+from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.provenance import EVERY_ROLLOUT, Provenance, source_key
 from clippool.model.spans import Ints, take_spans
 

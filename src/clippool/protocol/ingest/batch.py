@@ -18,7 +18,7 @@ from clippool.model import limits
 from clippool.model.provenance import Source, source_key
 from clippool.model.report import Refusal, RefusalCode, packed
 from clippool.model.rows import report_dtype
-from clippool.model.spans import gather_text
+from clippool.model.text_spans import gather_text
 from clippool.protocol._place import split
 from clippool.protocol.ingest.memory import NO_ROOM, needs_room
 from clippool.protocol.ingest.tally import Part, Places, Votes

@@ -10,9 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model import limits
-from clippool.model.causes import Cause
+from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import SUSPICIONS, DrawRows, Draws, Stage, text_sizes
+from clippool.model.draws import DrawRows, Draws, Stage, text_sizes
 from clippool.model.rows import rounded_seconds
 from clippool.model.spans import Ints
 from clippool.protocol.reports.uris import decoded

@@ -9,8 +9,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from clippool.model import limits
-from clippool.model.causes import Cause
-from clippool.model.draws import SUSPICIONS, Draws, Runner, text_sizes
+from clippool.model.causes import SUSPICIONS, Cause
+from clippool.model.draws import Draws, Runner, text_sizes
 from clippool.model.provenance import CENSORING_CAUSES, LostDraw, Provenance, Source, source_key
 from clippool.model.rollouts import SCORED, UNSCORED, Layout
 from clippool.model.rows import Rows

@@ -17,7 +17,8 @@ from xxhash import xxh3_64_intdigest
 from clippool.model.provenance import Provenance, Source, source_key
 from clippool.model.rollouts import SCORED, UNSCORED
 from clippool.model.rows import Rows
-from clippool.model.spans import Ints, gather_text
+from clippool.model.spans import Ints
+from clippool.model.text_spans import gather_text
 from clippool.protocol.reports._uris import keep
 
 SIZE_BITS, SIZE_MASK, TAG_BIT = 14, 2**14 - 1, 1 << 62

@@ -16,8 +16,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.causes import Cause
-from clippool.model.draws import AGE, DRAW, SUSPICIONS, Ages, DrawRows, Draws, Runner, Stage, draw_keys
+from clippool.model.causes import SUSPICIONS, Cause
+from clippool.model.draws import AGE, DRAW, Ages, DrawRows, Draws, Runner, Stage, draw_keys
 from clippool.model.rollouts import Layout
 from clippool.protocol.reports import values
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
