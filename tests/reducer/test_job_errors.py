@@ -22,10 +22,10 @@ def fail(*_, **__):
 
 
 def break_pooling(monkeypatch, shards=2):
-    real = outcome.pool_reports
+    real = outcome._pooled
     monkeypatch.setattr(
         outcome,
-        "pool_reports",
+        "_pooled",
         lambda spec, *rest: (fail if spec.shards == shards else real)(spec, *rest),
     )
 
@@ -80,9 +80,9 @@ def test_it_closes_once_a_mended_release_runs(monkeypatch):
 
 
 def test_a_result_that_would_not_read_back_is_not_decided(monkeypatch):
-    real = outcome.pool_reports
+    real = outcome._pooled
     monkeypatch.setattr(
-        outcome, "pool_reports", lambda *args: outcome.replace(real(*args), interval=(math.nan, 1.0))
+        outcome, "_pooled", lambda *args: outcome.replace(real(*args), interval=(math.nan, 1.0))
     )
 
     async def scenario(world):
