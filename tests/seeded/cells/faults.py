@@ -10,6 +10,7 @@ from tests.seeded.faults import AMNESIA, Faults
 OF_WORKERS = (
     *("worker_dies", "worker_dies", "worker_restarts", "process_crashes", "worker_leaves", "worker_stalls"),
     *("worker_is_cut_off", "worker_has_bad_weather", "wave", "worker_joins", "zone_is_lost"),
+    *("worker_breaks", "worker_slows_down", "outage"),
 )
 OF_LEADERS = "crash", "restart", "power_loss", "pause", "isolate", "two_leaders", "leader_keeps_moving"
 AIMS = (
@@ -42,7 +43,7 @@ class CellFaults(Faults):
 
     async def _harass(self, until):
         random, tasks = self._random, []
-        kinds, gap_s = random.sample(OF_WORKERS, random.randint(1, 4)), random.choice((0.7, 2, 5, 1e6))
+        kinds, gap_s = random.sample(OF_WORKERS, random.randint(1, 4)), random.choice((0.5, 1, 1, 3, 1e6))
         while self._world.now + (wait_s := random.expovariate(1 / gap_s)) < until:
             await asyncio.sleep(wait_s)
             if (living := self._fleet.living) and len(tasks) < MAX_WORKER_FAULTS:
@@ -155,6 +156,24 @@ class CellFaults(Faults):
         worker.weather = Weather(**chances)
         await self._while_troubled("worker has bad weather", worker, None)
         worker.weather = Weather()
+
+    async def worker_breaks(self, worker):
+        self._begin("worker breaks", worker.name)
+        worker.is_broken = True
+        await asyncio.sleep(8 * self._random.random())
+        worker.is_broken = False
+
+    async def worker_slows_down(self, worker):
+        self._begin("worker slows down", worker.name)
+        worker.slowness = 15
+        await asyncio.sleep(8 * self._random.random())
+        worker.slowness = 1
+
+    async def outage(self, _):
+        self._begin("outage", "of what all draws need")
+        self._fleet.is_out = True
+        await asyncio.sleep(4 * self._random.random())
+        self._fleet.is_out = False
 
     async def wave(self, _):
         """Half of the fleet goes within a moment, and others take its place."""

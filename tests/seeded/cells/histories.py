@@ -6,6 +6,7 @@ Each also asserts that its events really happened, in `expect`. Jobs are led by 
 import asyncio
 from collections import Counter
 from contextlib import contextmanager
+from functools import partial
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.cluster import Membership
 from clippool.model.draws import Stage
+from clippool.protocol.messages import Reconcile
 from clippool.protocol.placement.partitions import node_of
 from tests.seeded.cells.nodes import leaders_of
 from tests.seeded.cells.rows import rows_of
@@ -82,15 +84,18 @@ class History(CellSchedule):
 
     @contextmanager
     def dropping(self, *kinds, by="", to=""):
-        """No message of these kinds goes between those nodes, or any. A reducer still reaches itself."""
-        send = Network.send
+        """No message of these kinds goes between those nodes, or any. Gives calls that send them after all."""
+        send, dropped = Network.send, []
 
         def send_others(network, reducer, frame):
             is_on_link = network._process.name.startswith(by) and reducer.startswith(to)
-            return (is_on_link and kind_of(frame) in kinds) or send(network, reducer, frame)
+            if not (is_on_link and kind_of(frame) in kinds):
+                return send(network, reducer, frame)
+            dropped.append(partial(send, network, reducer, frame))
+            return True
 
         with patch.object(Network, "send", send_others):
-            yield
+            yield dropped
 
     def power_off(self, *nodes):
         for node in nodes:
@@ -387,3 +392,44 @@ class SealReadsOldAgesAndNewerScores(OneReplicaMissesWritesAndAnotherRestarts):
         with self.dropping("Claim", *GOSSIP):
             self.power_on("n2")
             await self._teams.cancel(self.story)
+
+
+class OldWriteArrivesAfterACopyOfNewerScores(OneReplicaMissesWritesAndAnotherRestarts):
+    async def unfold(self):
+        await self.begin(2, 1, shards=12, gate=0, slots=12)
+        with self.dropping("Write", to="n1") as late:
+            await self.more_scores(12)
+            self.workers[0].die()
+            old = late[: len(late) // 2]
+            await asyncio.sleep(0.2)
+            leader = self._world.processes["n0/0"]
+            leader.loop.call_soon(leader.reducer.peers.tell, "n1/0", Reconcile([self.story.key]))
+            await self.until(lambda: not self.only_on_n0(Stage.SCORED))
+            for send in old:
+                send()
+            await asyncio.sleep(SYNC_S)
+            self.stop("n0", "n2")
+        await self.read_them()
+        self.power_on("n0")
+
+
+class SlowWorkerIsFound(History):
+    async def unfold(self):
+        await self.begin(5, 0.3, shards=60, slots=12, min_coverage=1)
+        self.workers[0].slowness = 40
+        await self.until(lambda: self.verdicts(Stage.LOST))
+        self.workers[0].slowness = 1
+
+    def expect(self, rows):
+        assert set(losses(rows)) == {Cause.SLOW_WORKER}
+        assert {row.worker for row in rows if row.cause == Cause.SLOW_WORKER} == {self.workers[0]}
+
+
+class JobClosesWithoutAnOverdueDraw(History):
+    async def unfold(self):
+        await self.begin(1, 0.1, shards=24, slots=16, min_coverage=0.9)
+        self._fleet.add(shape=(1, 1), slowness=1e4)
+
+    def expect(self, rows):
+        assert any(row.cause == Cause.OVERDUE for row in rows)
+        assert self.story.closed.job.status == "final"

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from clippool.model.causes import Cause
+from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
 from tests.seeded.cells.rows import SLACK_S, check_rows, rows_of
 from tests.seeded.story import require
@@ -59,7 +60,7 @@ def check_result(story, oracle, counts):
     check_rows(story, rows_of(story, oracle.workers), oracle, counts)
     outcomes = outcomes_of(story, oracle.workers)
     _check_listing(story, outcomes)
-    _check_figures(story, outcomes)
+    _check_figures(story, outcomes, oracle.workers)
     _check_close(story, outcomes)
     for counted, _ in outcomes.values():
         if counted and not counted.is_given_up:
@@ -78,15 +79,25 @@ def _check_listing(story, outcomes):
         scores = [shown.scores[name] for name in story.spec.metric_names] or [shown.scores]
         is_same = (scores, shown.uri, shown.worker) == (row.scores, row.uri, row.worker.name)
         require(is_same, "wrong draw counts", story, f"{shown} in place of {row}")
-        losers = [one.lost_by and one.lost_by[0] for one in shown.lost]
-        require(losers == [one.worker.name for one in lost], "unlisted draw", story, f"{shown} lost {lost}")
-        for one, own in zip(shown.lost, lost, strict=True):
-            require(
-                not one.age_s > max(own.seconds, 1e-3) + SLACK_S, "age too great", story, f"{one} for {own}"
-            )
+        named = [one for one in shown.lost if one.lost_by]
+        if redone := _redone_after_resuming(story):
+            # A redo that names a shard may drop what it inherited. One of a worker makes that unknown.
+            is_named = any(shown.shard in one.shards for one in redone)
+            require(shown.lost or is_named or not lost, "unlisted draw", story, f"{shown} lost {lost}")
+            lost = lost[len(lost) - max(len(named), sum(one.story is story for one in lost)) :]
+        losers = [one.lost_by[0] for one in named]
+        is_true = losers == [one.worker.name for one in lost] and (redone or len(named) == len(shown.lost))
+        require(is_true, "unlisted draw", story, f"{shown} lost {lost}")
+        for one, own in zip(named, lost, strict=True):
+            is_too_old = one.age_s > max(own.seconds, MIN_AGE_S) + SLACK_S
+            require(not is_too_old, "age too great", story, f"{one} for {own}")
 
 
-def _check_figures(story, outcomes):
+def _redone_after_resuming(story):
+    return story.redone + _redone_after_resuming(story.forerunner) if story.forerunner else []
+
+
+def _check_figures(story, outcomes, workers):
     spec, result = story.spec, story.closed.job.result
     counted = {rollout: one.counted for rollout, one in outcomes.items() if one.counted}
     shards = {at // story.per_shard for at, row in counted.items() if _has_score(row)}
@@ -104,16 +115,24 @@ def _check_figures(story, outcomes):
     status = "cancelled" if result.closed_by == "cancelled" else status
     require(story.closed.job.status == status, "wrong status", story, f"is not {status}, with {shares}")
     require((result.estimate is None) == (status != "final"), "wrong status", story, "and its estimate")
+    paid = sum(
+        bool(row.run and row.run.begun and row.seconds) and row.stage != Stage.DENIED
+        for row in rows_of(story, workers)
+    )
+    require(result.rollouts_run >= paid, "unlisted draw", story, f"ran {paid}, not {result.rollouts_run}")
     if status == "final":
         column = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
         scored = [at for at, row in counted.items() if row.scores[column] is not None]
         require(result.rollouts == len(scored), "counted twice", story, f"{result.rollouts} rollouts")
+        if len(scored) == story.rollouts:
+            mean = sum(counted[at].scores[column] for at in scored) / len(scored)
+            require(math.isclose(result.plain_mean, mean), "wrong mean", story, f"{result.plain_mean}, not {mean}")
         redrawn = Counter(
             _cause_of(outcomes[at].lost[0])
             for at, row in counted.items()
             if outcomes[at].lost and _has_score(row)
         )
-        is_true = redrawn.total() == sum(result.redrawn.values())
+        is_true = redrawn.total() == sum(result.redrawn.values()) or _redone_after_resuming(story)
         require(is_true, "unlisted draw", story, f"has redrawn {result.redrawn}, not {dict(redrawn)}")
 
 

@@ -16,6 +16,7 @@ UNREACHED_S, LOOK_BACK_S = 2.0, 15.0
 
 
 class Row(NamedTuple):
+    story: Any
     rollout: int
     draw: int
     stage: Stage
@@ -45,7 +46,7 @@ def rows_of(story, workers):
         said = Stage(row["stage"]), Cause(row["cause"]), row["seconds"].item(), generation
         scores = [one if one == one else None for one in scores]
         run, is_void = story.runs.get((rollout, draw)), story.is_void(rollout, worker.name, generation)
-        rows.append(Row(rollout, draw, *said, scores, uri, worker, run, is_void))
+        rows.append(Row(story, rollout, draw, *said, scores, uri, worker, run, is_void))
     return rows
 
 

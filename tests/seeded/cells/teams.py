@@ -15,8 +15,8 @@ from tests.seeded.teams import METRICS
 
 LONG_S = 1000
 RETRY_S = 0.2
-CHANGES = ("cancel", 0.15), ("close", 0.15), ("redo_a_shard", 0.2), ("redo_a_worker", 0.15), ("ban", 0.05)
-RESUMED_SHARE, DELETED_SHARE = 0.6, 0.15
+CHANGES = ("cancel", 0.25), ("close", 0.15), ("redo_a_shard", 0.2), ("redo_a_worker", 0.15), ("ban", 0.05)
+RESUMED_SHARE, DELETED_SHARE = 0.8, 0.15
 
 
 class Teams:
@@ -42,7 +42,7 @@ class Teams:
             "task": random.choice(self._fleet.tasks),
             "shards": random.choice((1, 3, 5, 8, 12)),
             "rollouts_per_shard": random.choice((2, 5, 12)),
-            "deadline_s": random.choice((LONG_S, LONG_S, random.uniform(0.5, length_s))),
+            "deadline_s": random.choice((LONG_S, LONG_S, random.uniform(0.3, length_s / 2))),
             "min_coverage": random.choice((0.3, 0.9, 1)),
             "redundancy": random.choice(("none", "hedge")),
             "priority": random.choice((0, 0, 5)),
@@ -55,14 +55,20 @@ class Teams:
         )
         spec |= random.choice(({}, {}, {}, {"max_running": 3}))
         story = await self.submit(spec, random.choice((0.1, 0.3, 1)), random.choice((None, "red", "blue")))
+        await self._follow(story, calm_at)
+
+    async def _follow(self, story, calm_at):
+        random, left_s = self._random, calm_at - self._world.now
         for action, chance in CHANGES:
             if random.random() < chance:
-                self.spawn(self._later(length_s * random.random() ** 2, getattr(self, action), story))
-        self.spawn(self._later(length_s * random.random(), self.read, story))
+                self.spawn(self._later(left_s * random.random() ** 3, getattr(self, action), story))
+        self.spawn(self._later(left_s * random.random(), self.read, story))
         while not story.reading and self._world.now < calm_at:
             await asyncio.sleep(RETRY_S)
         if story.reading and story.closed.job.status != "final" and random.random() < RESUMED_SHARE:
-            await self.resume(story)
+            names = sorted({one.worker for one in story.reading.counted if one.uri})
+            without = [random.choice(names)] if names and random.random() < 0.3 else None
+            self.spawn(self._follow(await self.resume(story, without), calm_at))
         if story.reading and random.random() < DELETED_SHARE:
             await self.delete(story)
 
@@ -91,8 +97,8 @@ class Teams:
         self._world.spawn(self._fetch(story))
         return story
 
-    async def resume(self, old):
-        spec = old.asked_for | {"from_job": old.id, "deadline_s": LONG_S}
+    async def resume(self, old, without=None):
+        spec = old.asked_for | {"from_job": old.id, "deadline_s": LONG_S, "without_workers": without}
         return await self.submit(spec, old.mean_s, old.owner, old)
 
     async def _fetch(self, story):

@@ -21,7 +21,12 @@ TASKS = "evaluation:play", "evaluation:grade"
 ZONES, MAX_REDUCERS = 3, 12
 SPARE = "spare"
 MISHAPS = "error", "error", "hang", "retry_later", "no_score"
-HANG_S = 8, 20, 80
+HANG_S = 6, 6, 6, 12, 12, 70
+
+
+def _score(random):
+    """Nearly 0 or 1, so that a job can spare a last draw, and yet like no other."""
+    return abs(random.randint(0, 1) - random.random() / 100)
 
 
 class Worker:
@@ -33,6 +38,7 @@ class Worker:
         self.shape, self.slowness = shape, slowness  # the first is its processes, and the slots of each
         self.stamp, self.connection, self.weather, self.cuts = Stamp(team), None, Weather(), Counter()
         self.troubles, self.died_at = Spells(world), math.inf
+        self.is_broken = False  # so that all its draws fail
         self.held_up = None  # while it is a list, answers are put there in place of arriving
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e4))
         run_id, slots = f"{world.random.getrandbits(32):x}", math.prod(shape)
@@ -105,8 +111,10 @@ class Worker:
     def _behave(self, brief, grant):
         random, story = self._world.random, self._runs[grant.id].story
         seconds = min(random.expovariate(1), 4) * story.mean_s * self.slowness
-        end = Ended(0, 0, Happened.SCORED, [random.random() for _ in brief.metrics or [""]])
+        end = Ended(0, 0, Happened.SCORED, [_score(random) for _ in brief.metrics or [""]])
         mishap = random.choice(MISHAPS) if random.random() < self._fleet.mishaps else None
+        if self.is_broken or self._fleet.is_out:
+            mishap, seconds = "error", seconds / 10
         if mishap == "error":
             end = Ended(0, 0, Happened.FAILED, [], Cause.ERROR, "ValueError: no", "ValueError")
         elif mishap == "retry_later":
@@ -140,6 +148,7 @@ class Fleet:
         self.world, self.oracle, self._random = world, oracle, world.random
         self.tasks = TASKS[: self._random.choice((1, 1, 2))]
         self.mishaps = self._random.choice((0, 0, 0.03, 0.2))  # the share of draws that go wrong
+        self.is_out = False  # so that all draws fail
         self.workers = oracle.workers
 
     @property
