@@ -15,7 +15,6 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.cluster import Membership
 from clippool.model.draws import Stage
-from clippool.protocol.messages import Reconcile
 from clippool.protocol.placement.partitions import node_of
 from tests.seeded.cells.nodes import leaders_of
 from tests.seeded.cells.rows import rows_of
@@ -84,7 +83,7 @@ class History(CellSchedule):
 
     @contextmanager
     def dropping(self, *kinds, by="", to=""):
-        """No message of these kinds goes between those nodes, or any. Gives calls that send them after all."""
+        """Drop these kinds of message, between those nodes or any. Gives calls that send them after all."""
         send, dropped = Network.send, []
 
         def send_others(network, reducer, frame):
@@ -402,9 +401,9 @@ class OldWriteArrivesAfterACopyOfNewerScores(OneReplicaMissesWritesAndAnotherRes
             self.workers[0].die()
             old = late[: len(late) // 2]
             await asyncio.sleep(0.2)
-            leader = self._world.processes["n0/0"]
-            leader.loop.call_soon(leader.reducer.peers.tell, "n1/0", Reconcile([self.story.key]))
+            self.workers[1].loop.paused = True  # replicas compare only a job that is quiet
             await self.until(lambda: not self.only_on_n0(Stage.SCORED))
+            self.workers[1].loop.resume()
             for send in old:
                 send()
             await asyncio.sleep(SYNC_S)

@@ -62,7 +62,8 @@ def check_result(story, oracle, counts):
     _check_listing(story, outcomes)
     _check_figures(story, outcomes, oracle.workers)
     _check_close(story, outcomes)
-    for counted, _ in outcomes.values():
+    # A cancel does not wait for a ban's redo, and gives no estimate.
+    for counted, _ in outcomes.values() if story.closed.job.status != "cancelled" else ():
         if counted and not counted.is_given_up:
             confirmed_at = oracle.bans.get(counted.worker.name, [math.inf] * 2)[1]
             require(confirmed_at > story.closed_at, "banned worker counts", story, counted)
@@ -126,7 +127,9 @@ def _check_figures(story, outcomes, workers):
         require(result.rollouts == len(scored), "counted twice", story, f"{result.rollouts} rollouts")
         if len(scored) == story.rollouts:
             mean = sum(counted[at].scores[column] for at in scored) / len(scored)
-            require(math.isclose(result.plain_mean, mean), "wrong mean", story, f"{result.plain_mean}, not {mean}")
+            require(
+                math.isclose(result.plain_mean, mean), "wrong mean", story, f"{result.plain_mean}, not {mean}"
+            )
         redrawn = Counter(
             _cause_of(outcomes[at].lost[0])
             for at, row in counted.items()
