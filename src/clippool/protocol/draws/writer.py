@@ -173,13 +173,14 @@ class Writer:
         heads["is_over"] = jobs["over_in"].take(handles) <= through.take(handles)
         places[handles] = np.arange(len(handles))
         rows = _grouped(places, backlog.handles, are_sent)
-        if (jobs["failures"].take(handles) | jobs["batch"].take(handles)).any() or not are_whole[
-            handles
-        ].all():
+        is_cut = not are_whole.take(handles).all()
+        if is_cut or jobs["failures"].take(handles).any() or jobs["batch"].take(handles).any():
             self._keep_latest_ages()
         aged = _grouped(places, self._aged, are_in.take(self._aged))
-        ages, are_early = self._ages.take(aged), ~are_whole.take(self._aged.take(aged))
-        ages["seconds"][are_early], self._age_numbers[aged.compress(are_early)] = np.nan, self._number
+        ages = self._ages.take(aged)
+        if is_cut:
+            are_early = ~are_whole.take(self._aged.take(aged))
+            ages["seconds"][are_early], self._age_numbers[aged.compress(are_early)] = np.nan, self._number
         heads["rows"] = np.bincount(places.take(backlog.handles.take(rows)), minlength=len(heads))
         heads["ages"] = np.bincount(places.take(self._aged.take(aged)), minlength=len(heads))
         writes, parts, sizes = self._routes.split(heads, backlog.take(rows), ages, self._runners)
