@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 
 
 def all_pids() -> list[int]:
@@ -10,10 +11,9 @@ def all_pids() -> list[int]:
         if os.readlink("/proc/self") == str(os.getpid()):
             return [int(name) for name in os.listdir("/proc") if name.isdecimal()]
         return []  # that `/proc` numbers the processes of another namespace
-    import psutil
-
-    pids: list[int] = psutil.pids()
-    return pids
+    with contextlib.suppress(OSError):  # as on macOS. The light client has no psutil
+        return list(map(int, subprocess.run(["ps", "-axo", "pid="], capture_output=True).stdout.split()))
+    return []
 
 
 def kill_session(leader: int) -> None:
