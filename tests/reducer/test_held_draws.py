@@ -213,14 +213,23 @@ async def test_a_resumed_job_is_covered_by_what_it_took_over_and_by_its_own_draw
 
 
 @scenario
-async def test_a_goal_is_looked_at_only_once_the_leader_awaits_nothing(world):
+async def test_a_goal_that_is_met_stops_the_job_while_its_leader_awaits_more(world):
     leader = await Leader(world).submit(min_coverage=1, stop=Goal(0.3))
     first = order_of(leader.holders()["n0/0"].spec)[:200].tolist()
     await leader.write(scores(4 * shard + at for shard in first for at in range(4)))
     await asyncio.sleep(5)
+    assert (await leader.read()).status == "final"
+    assert (await leader.result()).closed_by == "stopped"
+
+
+@scenario
+async def test_a_job_that_misses_its_goal_closes_only_once_its_leader_awaits_nothing(world):
+    leader = await Leader(world).submit(min_coverage=1, stop=Goal(0.001))
+    await leader.write(scores(range(ROLLOUTS)))
+    await asyncio.sleep(5)
     assert (await leader.read()).status == "running"
     await leader.write(is_over=True)
-    assert (await leader.result()).closed_by == "stopped"
+    assert (await leader.result()).closed_by == "all_shards"
 
 
 @scenario
