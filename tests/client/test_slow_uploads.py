@@ -8,12 +8,15 @@ from functools import partial
 import pytest
 
 from clippool import AsyncClient
+from clippool.client.transport import plain
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.integration]
 
 
-def test_a_plain_http_upload_that_moves_is_not_begun_again_elsewhere():
+@pytest.mark.parametrize("timeout_s", [plain.FIRST_TIMEOUT_S, 2], ids=["a ping waits", "a ping times out"])
+def test_a_plain_http_upload_that_moves_is_not_begun_again_elsewhere(monkeypatch, timeout_s):
     """Neither proxy passes on an upgrade. On the line that the upload takes first, pings wait behind it."""
+    monkeypatch.setattr(plain, "FIRST_TIMEOUT_S", timeout_s)
     size, uploads, has_arrived = 2**20, [], asyncio.Event()
 
     async def serve(line, reader, writer):

@@ -62,6 +62,7 @@ class PlainHttp:
         self._idle: list[Http] = []
         self._uploads: set[Http] = set()
         self._unsent_bytes, self._moved_at = 0, -math.inf  # of those
+        self._was_uploading = False  # when `is_uploading` last looked
         self._tasks: set[asyncio.Task[None]] = set()
         self._short_turn = asyncio.Semaphore(MAX_SHORT_REQUESTS)
         self._timeouts_s: dict[int, float] = {}  # by request, once it has timed out
@@ -78,7 +79,8 @@ class PlainHttp:
         before, self._unsent_bytes = self._unsent_bytes, unsent
         if 0 < unsent < before - MIN_PROGRESS_BYTES:
             self._moved_at = now
-        return unsent > 0 and now - self._moved_at < MAX_STALL_S
+        self._was_uploading = unsent > 0 and now - self._moved_at < MAX_STALL_S
+        return self._was_uploading
 
     def send(self, message: Records | Call | Ping) -> None:
         self._tasks.add(task := asyncio.get_running_loop().create_task(self._serve(message)))
@@ -93,7 +95,7 @@ class PlainHttp:
     async def _serve(self, message: Records | Call | Ping) -> None:
         try:
             if isinstance(message, Ping):
-                answer: Saved | Answer = await self._call(Call(message.id, "GET", HEALTH))
+                answer: Saved | Answer = await self._ping(message)
             elif isinstance(message, Call) and _hold_s(message):
                 answer = await self._call(message)
             else:
@@ -107,6 +109,15 @@ class PlainHttp:
         except Unavailable as error:
             answer = problem(message.id, error)
         self._answered(answer)
+
+    async def _ping(self, ping: Ping) -> Answer:
+        """A time-out behind an upload that moves says nothing of the node."""
+        while True:
+            try:
+                return await self._call(Call(ping.id, "GET", HEALTH))
+            except TimeoutError:
+                if not (self._uploads and self._was_uploading):
+                    raise
 
     async def _save(self, records: Records) -> Saved | Answer:
         answer = await self._call(Call(records.id, "POST", "/v1/records", encode(records)))
