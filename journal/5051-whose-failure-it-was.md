@@ -8,7 +8,7 @@
 |---|---|---|
 | A blocked loop | Each callback is timed, and its context names its rollout. A rollout is excused the time for which it was ready and waited. The holder is interrupted by a signal | Excusing all of a block: a rollout that slept through it would pass a limit that it had missed |
 | A regular expression that keeps the interpreter's lock | The parent sees a stale pulse, and sends a signal whose handler gives the lock up. Without that, the neighbours were lost with the process | |
-| Such code in a thread | The one thread that is on a core. The process is killed after `cleanup_s` | |
+| Such code in a thread | The thread that has done nearly all the computing since. The process is killed after `cleanup_s` | The one thread that is runnable: on a busy machine, those that wait for the lock are too, and a test failed |
 | Hung threads | asyncio's pool has no limit. Waiting for a shared pool is excused, up to four times the limit, and is then LOST. A stopped rollout's call that outlasts `cleanup_s` retires the process | Losing every time-out in a process that has leaked: the hung graders would never get their score |
 | A crash | Shared memory names the callback that was running, or the caller of `os._exit`. SIGKILL and SIGTERM are never the rollout's own | |
 | `sys.exit`, `KeyboardInterrupt`, a cancellation | All are caught. Tasks note who cancelled them | Refusing another's `cancel`: anyio cancels that way |

@@ -34,6 +34,7 @@ class _Child:
     def __init__(self, arguments: Sequence[str], on_ring: Callable[[], None], printer: Printer) -> None:
         self._loop, self._on_ring, self._printer = asyncio.get_running_loop(), on_ring, printer
         self._unsent, self._unread, self.tail = bytearray(), b"", b""
+        self._ticks: dict[tuple[int, str], int] = {}  # by thread, when the present stall was first seen
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, their_socket = socket.socketpair()
             ours.enter_context(self._socket)
@@ -109,15 +110,22 @@ class _Child:
     def stall(self, now: float) -> Stalled | None:
         is_frozen = 0 < self.board[board.PULSE] < now - STALLED_S
         if not (is_frozen or 0 < self.board[board.HELD_SINCE] < now - STALLED_S):
+            self._ticks = {}
             return None
-        holder, busy = int(self.board[board.HOLDER]), dict(_busy_threads(self.process.pid))
-        if is_frozen and self.process.pid not in busy:
-            name = next(iter(busy.values())) if len(busy) == 1 else ""
-            number = name.removeprefix(board.THREAD_PREFIX)
-            holder = int(number) if number.isdecimal() else 0
-        if self.process.pid in busy:
+        holder, busy = int(self.board[board.HOLDER]), self._busy_thread()
+        if busy and busy[0] == self.process.pid:
             os.kill(self.process.pid, board.NUDGE_SIGNAL)
+        elif is_frozen:
+            number = busy[1].removeprefix(board.THREAD_PREFIX) if busy else ""
+            holder = int(number) if number.isdecimal() else 0
         return Stalled(holder, is_frozen, bool(busy))
+
+    def _busy_thread(self) -> tuple[int, str] | None:
+        """The id and name of one that has done nearly all the computing since the stall was first seen."""
+        ticks = dict(_ticks_by_thread(self.process.pid))
+        self._ticks = self._ticks or ticks
+        used = {thread: count - self._ticks.get(thread, 0) for thread, count in ticks.items()}
+        return next((one for one, count in used.items() if count > max(1, 0.7 * sum(used.values()))), None)
 
     def kill(self) -> None:
         kill_session(self.process.pid)
@@ -214,10 +222,12 @@ class Children:
         self._journals.close()
 
 
-def _busy_threads(pid: int) -> Iterator[tuple[int, str]]:
-    """The ids and names of those that are on a core or wait for one, where the system says so."""
-    for thread in Path(f"/proc/{pid}/task").glob("*"):
-        with contextlib.suppress(OSError):
-            name, _, rest = (thread / "stat").read_text(errors="replace").partition("(")[2].rpartition(") ")
-            if rest.startswith("R"):
-                yield int(thread.name), name
+def _ticks_by_thread(pid: int) -> Iterator[tuple[tuple[int, str], int]]:
+    """Each one's id and name, and its time on a core, where the system says so."""
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                name, _, rest = (
+                    (thread / "stat").read_text(errors="replace").partition("(")[2].rpartition(") ")
+                )
+                yield (int(thread.name), name), sum(map(int, rest.split()[11:13]))
