@@ -93,6 +93,16 @@ def no_catch_up():
     replace(Replica, "on_copy", make)
 
 
+def losses_denied():
+    """A lost draw is saved as one that never began."""
+    from clippool.cell import ending
+
+    def deny(state, rows, cause, due_at, **_):
+        return ending.deny(state, rows, due_at)
+
+    replace(ending, "lose", lambda _: deny)
+
+
 def wrong_clock():
     """A fault, not a bug: each start of a reducer finds the machine's clock off by up to ten minutes."""
     off_s = random.uniform(-600, 600)
