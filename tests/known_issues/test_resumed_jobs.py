@@ -2,6 +2,11 @@
 
 import pytest
 
+from clippool.model.provenance import LostDraw
+from clippool.protocol.job.outcome import conclude
+from tests.known_issues.test_bounds import known
+from tests.protocol.drawn import sealed_of, table
+from tests.protocol.test_drawn import SPEC, scored
 from tests.reducer.staging import run
 from tests.reducer.test_ended_rows import workers_at_close
 from tests.reducer.test_single_rollouts import Team
@@ -28,3 +33,10 @@ def test_a_redone_workers_old_report_still_comes_last_in_a_from_job():
     counted = []
     run(story)
     assert counted == ["sound"]
+
+
+@known("a cell cannot read the lost draws of a void inherited score, so its whole shard is unknown")
+def test_a_ban_in_a_from_job_leaves_an_inherited_preemption_as_it_was():
+    left = {1: [LostDraw(0, "preempted", 2.0)]}
+    result = conclude(sealed_of(SPEC, table([*map(scored, range(4))]), losses=left), 3).job.result
+    assert (result.redrawn, result.unknown_draws) == ({"preempted": 1}, 0)

@@ -60,3 +60,12 @@ def test_a_subprocess_in_a_session_of_its_own_ends_with_a_crash(with_rig):
     if is_left := psutil.pid_exists(pid) and psutil.Process(pid).status() != "zombie":
         os.kill(pid, signal.SIGKILL)
     assert not is_left
+
+
+@known("a failure that is kept back is told as still running, so it ages for up to 2 s after its end")
+def test_a_draw_that_has_failed_stops_ageing(with_rig):
+    async def scenario(rig):
+        await rig.ended(rows := rig.add(3, "raise RuntimeError", **DECLARED))
+        return max(row.age_s for row in rows)
+
+    assert with_rig(scenario) < 0.5
