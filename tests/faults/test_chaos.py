@@ -39,7 +39,7 @@ def planted(name):
 )
 def test_every_promise_holds_through_faults(faults):
     code, summary = chaos("--faults", str(len(faults)), "--seed", "1", *LIGHT, faults=faults)
-    assert summary["violations"] == []
+    assert summary["violations"] == [], json.dumps(summary["violations"], indent=1)
     assert code == 0
     assert sorted(summary["faults"]) == sorted(faults)
     assert {ending.split()[0] for ending in summary["endings"]} == {"final", "incomplete", "cancelled"}
@@ -49,7 +49,7 @@ def test_every_promise_holds_through_faults(faults):
 def test_every_promise_holds_when_clocks_are_minutes_off():
     faults = ["kill-reducer", "kill-node", "pause-node"]
     code, summary = chaos("--faults", "3", "--seed", "1", *LIGHT, faults=faults, env=planted("wrong_clock"))
-    assert summary["violations"] == []
+    assert summary["violations"] == [], json.dumps(summary["violations"], indent=1)
     assert code == 0
     assert summary["endings"]["incomplete by deadline"] > 0
 
