@@ -28,10 +28,12 @@ and no figure is from a quiet one. Rows are single runs, so changes that were ma
 |---|---|---|---|
 | Each turn scans five columns of bytes, and decks are shuffled whole | 19.8 | 0.98 s | 2.2 s |
 | Shortlists, lazy decks, a filter before the recall's sort, answers cut by worker, tokens by their last bits | 11.3 | 0.05 s | 1.5 s |
-| With goals, hasty workers and evidence, and a cheaper `Hello`. The load was highest here | 14.5 | 0.05 s | 1.3 s |
+| With goals, hasty workers and evidence, and a cheaper `Hello`. | 14.5 | 0.05 s | 1.3 s |
 
 By the profile, the scans had cost 1.6 µs, the recall's sort 2.8, and building objects for answers and tokens 1.7.
-**The aim of 8 µs is missed at 20 ms.** The profile is now flat. A turn with work costs about 1 ms whatever its
+The final code took 17.1 and 21.9 µs at loads of 43 and 114, or 12.3 and 13.5 with turns of 80 ms, and 1.9 to
+2.3 s to take over. Adding the jobs, whose code had hardly changed, was also twice as slow in those runs.
+**The aim of 8 µs was missed in every run.** The profile is now flat. A turn with work costs about 1 ms whatever its
 size, which is 2.5 µs here. Gathers from the pool take 2.8, since each rollout's age is read and sent 20 times.
 A C pass over a frame's seats would be the next step. An idle cell's turn takes 0.1 to 0.2 µs.
 

@@ -32,6 +32,8 @@ kind of job. 0.15 had 0.22.
 Waves that interrupted a quarter of the draws left a bias of 0.04 ± 0.05 and 0.04 ± 0.04 in the two directions,
 over 90 runs each. Intervals covered 96% and 99%. With a tenth interrupted, a slow worker and crashes, 30 runs
 each had a bias of +0.02 ± 0.07, -0.05 ± 0.04, and +0.26 ± 0.10 for a cost. 0.15 had +0.02, -0.05 and +0.19.
+With one rollout a shard on large workers, 84 runs had +0.08 ± 0.03, a width of 1.10 and a time of 1.02. 0.15 had
++0.09, 1.07 and 1.02. Extra rollouts were 2.8%, against its 1.3%.
 
 ## Workers that are too fast
 
@@ -56,7 +58,7 @@ A cell spreads each shard's rollouts over workers at random. So the draws that c
 | Four of twelve score zeros | 12 | 151 |
 
 No sound worker was convicted there. Nor was one in 1.9 million draws of sound fleets, before the last change
-below, where the most evidence was 11.2 of the 18 that convict.
+below, where the most evidence was 11.2 of the 18 that convict. After it, 1.0 million draws gave 11.1.
 
 At first only a large *partner* was thinned. The sound worker of 128 slots then had eight times the broken one's
 pairs, and was convicted in 9 runs of 12. Pairs are now thinned by the larger of their two workers.
