@@ -1,6 +1,6 @@
 """What the checks of access cost: on reports, on reads and listings, and in making job tokens.
 
-    python benchmarks/access.py
+    python benchmarks/access.py [ROUNDS [SCALE]]  # by default 3 and 1. A scale of 0.1 has a tenth of the load
 
 It starts three nodes with TLS on this machine. The kinds of token take turns, in each of several rounds.
 """
@@ -22,8 +22,11 @@ from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
 
-ROUNDS, REPORTERS, TOKENS, READS = 3, 200, 40_000, 100
-LOADS = {1: 10_000, 100: 400_000}  # by the reports in a batch: how many in all
+ROUNDS = int(sys.argv[1]) if len(sys.argv) > 1 else 3
+SCALE = float(sys.argv[2]) if len(sys.argv) > 2 else 1
+REPORTERS = max(round(200 * SCALE), 1)
+TOKENS, READS = 200 * REPORTERS, max(REPORTERS // 2, 4)
+LOADS = {1: 50 * REPORTERS, 100: 2000 * REPORTERS}  # by the reports in a batch: how many in all
 KINDS = {"team": "", "other": "", "fleet": "--roles report", "limited fleet": "--teams team,other"}
 
 figures: dict[str, list[str]] = defaultdict(list)

@@ -1,6 +1,6 @@
 """How soon a cell convicts a broken worker, and how near it comes to convicting a sound one, in virtual time.
 
-    python -m benchmarks.cell_evidence broken 12  # or sound, and the runs of each trial
+    python -m benchmarks.cell_evidence broken|sound RUNS [FIRST_SEED [TRIAL ...]]
 
 Failures take five times as long as passes, tasks differ, and so do the workers' sizes and speeds.
 """
@@ -36,12 +36,13 @@ SUITES = {
 }
 
 
-def main(suite, runs, first_seed=0):
+def main(suite, runs, first_seed=0, *chosen):
     print(
         "trial | broken convicted | its median draws by then | sound convicted | their most evidence | draws"
     )
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as processes:
-        for name, fleet in SUITES[suite].items():
+        for name in chosen or SUITES[suite]:
+            fleet = SUITES[suite][name]
             rows = np.array(list(processes.map(fleet.run, range(first_seed, first_seed + runs))))
             caught = rows[rows[:, 0] > 0, 0]
             print(
@@ -52,4 +53,4 @@ def main(suite, runs, first_seed=0):
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], *map(int, sys.argv[2:]))
+    main(sys.argv[1], *map(int, sys.argv[2:4]), *sys.argv[4:])

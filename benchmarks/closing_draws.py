@@ -1,6 +1,6 @@
 """Times the close of jobs whose rollouts are draws, and exits with 1 if any is over its budget.
 
-python -m benchmarks.closing_draws [WORD ...] [--cells] [--seed N]
+python -m benchmarks.closing_draws [WORD ...] [--cells] [--seed N] [--no-budgets]
 
 Any worker runs each rollout, failures take three times as long, and about a tenth of the draws are preempted.
 Each figure is the median CPU time for one job, in ms. A close is all that a reducer does to turn sealed rows
@@ -119,6 +119,7 @@ def main():
     parser.add_argument("words", nargs="*", help="only the jobs whose names have all of these")
     parser.add_argument("--cells", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--no-budgets", action="store_true", help="exit with 0 whatever the times")
     options, is_over = parser.parse_args(), False
     _keep_heap_warm()  # as a reducer does
     columns = "Budget", "Close", "Peek", "Export", *["Cells"] * options.cells
@@ -126,7 +127,7 @@ def main():
     for name, shape in SHAPES.items():
         if all(word in name for word in options.words):
             is_over |= measure(name, shape, options) > shape.budget_ms
-    return int(is_over)
+    return int(is_over and not options.no_budgets)
 
 
 def measure(name, shape, options):

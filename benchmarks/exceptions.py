@@ -81,7 +81,7 @@ async def measure(cluster):
                 await asyncio.sleep(0.3)  # late rows reach the archive
                 beside.cancel()
                 cost_us = (cpu_s() - before) / len(rows) * 1e6
-                on_time = on_time or cost_us
+                on_time = on_time or cost_us or np.nan
                 print(
                     f"{count:>3} jobs, {case:<13}{cost_us:6.2f} CPU us a report, {cost_us / on_time:4.1f}x; "
                     f"a small job took {max(waits_s, default=np.inf) * 1e3:,.0f} ms at most",

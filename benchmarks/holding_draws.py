@@ -1,9 +1,12 @@
 """What a replica pays to take, hold, show and seal draws. It runs one replica's code, with no I/O.
 
-python -m benchmarks.holding_draws
+python -m benchmarks.holding_draws [SCALE]
+
+A scale of 0.1 has a tenth of the jobs, or of the rollouts in the largest ones.
 """
 
 import os
+import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -162,11 +165,18 @@ def sealing(jobs: int, rollouts: int, lost: float) -> None:
     )
 
 
-if __name__ == "__main__":
-    writing(2000, 1000, 1)
-    writing(100, 40_000, 20)
-    writing(1, 1_000_000, 20_000)
-    claiming(2000, 10_000, 237)
+def main(scale: float = 1) -> None:
+    def scaled(count: int) -> int:
+        return max(round(count * scale), 1)
+
+    writing(scaled(2000), 1000, 1)
+    writing(scaled(100), 40_000, 20)
+    writing(1, 20_000 * scaled(50), 20_000)
+    claiming(scaled(2000), 10_000, 237)
     for share in 0, 0.1:
-        sealing(20, 40_000, share)
-        sealing(3, 1_000_000, share)
+        sealing(scaled(20), 40_000, share)
+        sealing(3, 20_000 * scaled(50), share)
+
+
+if __name__ == "__main__":
+    main(*map(float, sys.argv[1:]))

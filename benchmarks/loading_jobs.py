@@ -1,9 +1,10 @@
 """Prints the CPU time that a new host needs to load a job from its replicas' rows.
 
-python benchmarks/loading_jobs.py
+python benchmarks/loading_jobs.py [SIZES]  # only that many of the sizes, from the smallest
 """
 
 import gc
+import sys
 import time
 from random import Random
 from types import SimpleNamespace
@@ -71,5 +72,5 @@ def measure(shards, complete, running):
 
 if __name__ == "__main__":
     gc.set_threshold(10_000, 0, 2**31 - 1)  # as in a reducer
-    for sizes in JOBS:
+    for sizes in JOBS[: int(sys.argv[1]) if len(sys.argv) > 1 else None]:
         measure(*sizes)

@@ -77,10 +77,13 @@ def open_archive(folder):
     return DiskArchive(folder, lambda: sys.exit("the archive is damaged"))
 
 
-async def time_puts(folder, smooth):
+async def time_puts(folder, smooth, jobs):
     samples = [(closed_of(reports), reports) for reports in (reports_of(2000, smooth) for _ in range(BATCH))]
-    batches = [[(*numbered(c, n * BATCH + at, 0), r) for at, (c, r) in enumerate(samples)] for n in range(30)]
-    archive, lags_s = open_archive(folder), []
+    count = min(jobs // BATCH + 1, 30)
+    batches = [
+        [(*numbered(c, n * BATCH + at, 0), r) for at, (c, r) in enumerate(samples)] for n in range(count)
+    ]
+    archive, lags_s = open_archive(folder), [0.0]
 
     async def watch_loop():
         while True:
@@ -100,8 +103,8 @@ async def time_puts(folder, smooth):
         f"{cpu_s / jobs * 1e6:.0f} µs of CPU and {size_of(folder) / jobs / 1e3:.1f} kB a job, "
         f"loop lag p99 {np.quantile(lags_s, 0.99) * 1e3:.1f} ms"
     )
-    row_bytes, reports = row_dtype(1).itemsize, samples[0][1]
-    ones = [Reports(reports.rows[n * row_bytes : (n + 1) * row_bytes], {1: "gpu-node-1"}) for n in range(20)]
+    rows = samples[0][1].array[:20]
+    ones = [Reports(row.tobytes(), {int(row["worker"]): "gpu-node-1"}) for row in rows]
     late = [LateRows.of(key, 0, one) for one in ones for batch in batches for key, _, _ in batch]
     cpu_s = time.process_time()
     for at in range(0, len(late), 1000):
@@ -161,7 +164,7 @@ async def time_copy(donor, folder):
 async def main(folder, jobs):
     sys.setswitchinterval(0.0002)  # as in a reducer
     for smooth in False, True:
-        await time_puts(folder / "puts", smooth)
+        await time_puts(folder / "puts", smooth, jobs)
     archive = open_archive(folder / "many")
     await fill(archive, jobs, 10**12)
     print(f"a result takes {size_of(folder / 'many') / jobs:,.0f} bytes", flush=True)

@@ -1,10 +1,11 @@
 """Prints how long the largest jobs keep a reducer from answering, and the largest reducer's memory.
 
-python benchmarks/pauses.py [tie] [ranges] [failures] [uris] [late]
+python benchmarks/pauses.py [tie] [ranges] [failures] [uris] [late] [--shards N] [--settle-s SECONDS]
 
 A pause is the longest wait for `/livez`, which a process of its own asks each node for every 5 ms.
 """
 
+import argparse
 import http.client
 import logging
 import multiprocessing
@@ -25,10 +26,16 @@ from clippool.node.local import LocalCluster
 from clippool.protocol.job.failures import MAX_FAILED_SHARDS
 from clippool.simulate.meter import Meter
 
-SHARDS, METRICS = limits.MAX_SHARDS, [f"m{at:02}" for at in range(limits.MAX_METRICS)]
+parser = argparse.ArgumentParser(usage=__doc__)
+parser.add_argument("cases", nargs="*")
+parser.add_argument("--shards", type=int, default=limits.MAX_SHARDS, help="a multiple of 2,000")
+parser.add_argument("--settle-s", type=float, default=5, help="for which it watches after each step")
+options = parser.parse_args()
+
+SHARDS, METRICS = options.shards, [f"m{at:02}" for at in range(limits.MAX_METRICS)]
 PLAIN = {"shards": SHARDS, "deadline_s": 3600, "close": "manual"}
 WIDE = PLAIN | {"metrics": {name: {"value_range": (-9, 9)} for name in METRICS}}
-FRAME_ROWS, SETTLE_S = 2000, 5
+FRAME_ROWS, SETTLE_S = 2000, options.settle_s
 
 
 def probe(url, longest_s):
@@ -142,7 +149,7 @@ def late(cluster, client, reporter):
 if __name__ == "__main__":
     logging.disable(logging.WARNING)  # of late reports
     cases = {case.__name__: case for case in (tie, ranges, failures, uris, late)}
-    for name in sys.argv[1:] or cases:
+    for name in options.cases or cases:
         with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=1) as cluster:
             os.environ.update(cluster.env())
             with clippool.Client(timeout=300) as client, client.reporter("w") as reporter:

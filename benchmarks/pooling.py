@@ -1,6 +1,6 @@
 """Times the pooling of the usual kinds of job, and exits with 1 if any is over its budget.
 
-python -m benchmarks.pooling [WORD ...] [--seed N]
+python -m benchmarks.pooling [WORD ...] [--seed N] [--no-budgets]
 
 Each figure is the CPU time for one job, in ms: the mean over jobs of each kind of score, of the median run.
 A close is all that a reducer does to turn sealed reports into an encoded result. A cold one follows work that
@@ -151,6 +151,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("words", nargs="*")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--no-budgets", action="store_true", help="exit with 0 whatever the times")
     options, is_over = parser.parse_args(), False
     print("| Job | Budget | Pooling | Close | Cold close | Digest |\n|---|---|---|---|---|---|")
     for name, shape in SHAPES.items():
@@ -165,7 +166,7 @@ def main():
         is_over |= means[0] > shape.budget_ms
         cells = name, str(shape.budget_ms), *(f"{ms:.2f}" for ms in means), digest.hexdigest()[:8]
         print(f"| {' | '.join(cells)} |", flush=True)
-    sys.exit(int(is_over))
+    sys.exit(int(is_over and not options.no_budgets))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Times each question on a cluster of three nodes, through the SDK, the command line and HTTP, and on files.
 
-python -m benchmarks.ranking [JOBS [TASKS [SEED]]]
+python -m benchmarks.ranking [JOBS [TASKS [SEED [TIMES]]]]
 """
 
 import json
@@ -55,7 +55,7 @@ def as_file(path, scores, suites):
     return path
 
 
-def timed(call, times=2):
+def timed(call, times):
     found = []
     for _ in range(times):
         began = time.perf_counter()
@@ -64,7 +64,7 @@ def timed(call, times=2):
     return ", ".join(found)
 
 
-def main(jobs=50, tasks=2000, seed=0):
+def main(jobs=50, tasks=2000, seed=0, times=2):
     rng = np.random.default_rng(seed)
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -81,7 +81,7 @@ def main(jobs=50, tasks=2000, seed=0):
             assert client.call("POST", "/v1/rank", json.dumps({"jobs": ids}).encode()).status == 200
 
         def row(title, call, *arguments, more=()):
-            cells = map(timed, [call, partial(run, *arguments), *more])
+            cells = (timed(one, times) for one in (call, partial(run, *arguments), *more))
             print(f"| {title} | {' | '.join(cells)} |", flush=True)
 
         print("| Seconds | SDK | Command | HTTP | Files |")
@@ -93,7 +93,7 @@ def main(jobs=50, tasks=2000, seed=0):
                 files.append(as_file(Path(folder, f"{name}.csv"), own[0], SETUPS[setup][0]))
             by_label, more = ("--label", f"sweep={sweep}"), (partial(post, ids), partial(run, "rank", *files))
             row(f"rank {sweep}", partial(client.rank, labels=labels), "rank", *by_label, more=more)
-        print(f"| only fetching them | {timed(partial(client.evaluations, labels=labels))} | |")
+        print(f"| only fetching them | {timed(partial(client.evaluations, labels=labels), times)} | |")
         a, b = f"{sweep}-0", f"{sweep}-1"
         row("compare", partial(client.compare, a, b), "compare", a, b)
         row("regressed", partial(client.regressed, a, b), "regressed", a, b)

@@ -1,9 +1,10 @@
 """The CPU that the record takes at 450 closed jobs a second, with every reducer's part in one process.
 
-python -m benchmarks.record_cost
+python -m benchmarks.record_cost [SECONDS]  # of each case, by default 10
 """
 
 import asyncio
+import sys
 import time
 from types import SimpleNamespace as Stub
 
@@ -14,6 +15,7 @@ from clippool.model.cluster import Tuning
 from clippool.model.note import Note
 from clippool.model.provenance import source_key, stamped
 from clippool.model.spec import FORMAT, Spec, StoredSpec, key_of
+from clippool.protocol.consensus.burst import Burst
 from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.job.verdicts import Rulings
 from clippool.protocol.reports.values import Entry, Reports, row_dtype
@@ -22,7 +24,9 @@ from clippool.reducer.tasks import Tasks
 from clippool.server.main import SystemClock
 from tests.record.fleets import Lab
 
-RATE, SECONDS, JOBS, SHARDS = 450, 10, 400, 2000
+SECONDS = float(sys.argv[1]) if len(sys.argv) > 1 else 10
+RATE, SHARDS = 450, 2000
+JOBS = min(round(40 * SECONDS) + 1, 400)  # different ones, which close in turn
 
 
 def closed_job(lab, owner):
@@ -49,14 +53,17 @@ async def measure(workers, count, teams):
         reducer = Stub(
             peers=peers, tasks=Tasks(), tuning=Tuning(), before_voting=[], driver=Stub(on_decided=[])
         )
-        reducer.state, reducer.replica = Stub(doubts=Doubts(), unarchived={}), Stub(rulings=Rulings())
+        reducer.state, reducer.replica = (
+            Stub(doubts=Doubts(), unarchived={}, burst=Burst()),
+            Stub(rulings=Rulings()),
+        )
         placement = Stub(reducers=[name])
         reducer.maps = Stub(current=Stub(known_format=FORMAT, placement_of=lambda _, own=placement: own))
         reducer.ports = Stub(clock=SystemClock(), store=store)
         Record(reducer, lambda fleet: names[key_of(fleet) % count], bool)
         reducers.append(reducer)
     began_at, used_s = time.monotonic(), time.process_time()
-    for at in range(RATE * SECONDS):
+    for at in range(round(RATE * SECONDS)):
         await asyncio.sleep(began_at + at / RATE - time.monotonic())
         (closed, reports), reducer = jobs[at % JOBS], reducers[at % count]
         reducer.state.unarchived[0] = Stub(reports=reports)

@@ -1,7 +1,11 @@
-"""Prints what one call of `Reporter.report` costs its caller, with each kind of spool, on a local cluster."""
+"""Prints what one call of `Reporter.report` costs its caller, with each kind of spool, on a local cluster.
+
+python benchmarks/report_cost.py [SCALE]  # 0.1 makes a tenth of the reports
+"""
 
 import multiprocessing
 import statistics
+import sys
 import tempfile
 import threading
 import time
@@ -48,6 +52,7 @@ def show(name, runs):
 
 
 if __name__ == "__main__":
+    scale = float(sys.argv[1]) if len(sys.argv) > 1 else 1
     with (
         tempfile.TemporaryDirectory() as folder,
         LocalCluster(Path(folder, "cluster"), reducers=1) as cluster,
@@ -57,5 +62,6 @@ if __name__ == "__main__":
         for kind, spool in ("no spool", False), ("default", None), ("named", Path(folder, "spool")):
             calls = 300 if spool else 50_000
             for call, count in (one_by_one, calls), (at_once, 200_000), (beside_a_busy_thread, calls // 5):
-                show(f"{kind}, {call.__name__}", [run(client, spool, count, call) for _ in range(5)])
+                scaled = max(round(count * scale), 1)
+                show(f"{kind}, {call.__name__}", [run(client, spool, scaled, call) for _ in range(5)])
             show(f"{kind}, in a child", [pool.apply(run, (client, spool, 100, one_by_one)) for _ in range(5)])

@@ -2,7 +2,8 @@
 
 python benchmarks/restarts.py [--restarts 20] [--jobs 1200] [--workers 4000] [--reducers N]
 
-A restart has recovered once every worker's batch is saved. It exits 1 if one takes longer than 10 s.
+A restart has recovered once every worker's batch is saved. It exits 1 if one takes longer than
+`--limit-s`, which is 10 by default.
 """
 
 import argparse
@@ -23,7 +24,7 @@ from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
 
-LIMIT_S, GIVE_UP_S = 10, 40
+GIVE_UP_S = 40
 LOAD_PROCESSES = 4
 
 
@@ -65,6 +66,7 @@ def main():
         "workers": 4000,
         "batch": 25,
         "reducers": None,
+        "limit-s": 10,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
@@ -94,7 +96,7 @@ def main():
         for pipe in pipes:
             pipe.send(None)
     print(f"median {np.median(times_s):.1f} s, longest {max(times_s):.1f} s, of {len(times_s)} restarts")
-    return max(times_s) > LIMIT_S
+    return max(times_s) > args.limit_s
 
 
 if __name__ == "__main__":

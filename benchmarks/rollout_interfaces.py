@@ -1,8 +1,9 @@
 """Times single rollouts through the SDK, HTTP and the command line, on three local nodes.
 
-python benchmarks/rollout_interfaces.py [ROLLOUTS...]
+python benchmarks/rollout_interfaces.py [ROLLOUTS...] [--starts 21]
 """
 
+import argparse
 import asyncio
 import http.client
 import json
@@ -148,7 +149,7 @@ def time_reading(bench, job, size, folder):
         bench.verb("explain", job.id, "0")
 
 
-def time_one_score(bench):
+def time_one_score(bench, starts):
     job, cluster = bench.job(PER_SHARD).id, bench.cluster
     post = "-H", f"Authorization: Bearer {cluster.token}", "-d", json.dumps(as_json(job, 1))
     commands = {
@@ -157,18 +158,18 @@ def time_one_score(bench):
         "SDK": (sys.executable, "-c", ONE_SCORE.format(job)),
         "curl": ("curl", "-sSf", *post, f"{cluster.urls[0]}/v1/rollouts"),
     }
-    runs = [[bench.run(*command) for command in commands.values()] for _ in range(21)]
-    print("CPU of a process that reports one score, means of 21")
+    runs = [[bench.run(*command) for command in commands.values()] for _ in range(starts)]
+    print(f"CPU of a process that reports one score, means of {starts}")
     for name, times_s in zip(commands, zip(*runs, strict=True), strict=True):
         print(f"  {name:<44}{statistics.mean(times_s):8.3f} s")
 
 
-def main(folder, sizes):
+def main(folder, sizes, starts):
     with (
         LocalCluster(folder / "cluster", reducers=1) as cluster,
         clippool.Client(cluster.urls, cluster.token) as client,
     ):
-        time_one_score(bench := Bench(cluster, client))
+        time_one_score(bench := Bench(cluster, client), starts)
         for size in sizes:
             print(f"{size:,} rollouts")
             time_reading(bench, job := time_sending(bench, size), size, folder)
@@ -182,5 +183,9 @@ def main(folder, sizes):
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("rollouts", type=int, nargs="*", default=[2_000, 40_000, 2_000_000])
+    parser.add_argument("--starts", type=int, default=21, help="of each process that reports one score")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        main(Path(scratch), list(map(int, sys.argv[1:])) or [2_000, 40_000, 2_000_000])
+        main(Path(scratch), options.rollouts, options.starts)

@@ -98,7 +98,7 @@ class Run:
                 self.score()
             self.deal()
             if self.now >= job.tick_at:
-                self.timed("tick", job.tick, self.census, False, self.now)
+                self.timed("tick", job.tick, self.census, False, set(), self.now)
             self.timed("review", job.review, self.census, self.now)
             self.timed("save", self.save)
             job.mail.clear()

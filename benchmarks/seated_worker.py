@@ -131,6 +131,8 @@ def measure(case, cluster, folder, options):
         if fields:
             size = {"shards": 1_000_000, "rollouts_per_shard": 1, "value_range": (0, 1), "deadline_s": 600}
             stack.callback(client.submit(case, task=tasks[0], **size, **fields).cancel)
+            while not any(counter.read_bytes()) and worker.poll() is None:  # until a rollout has ended
+                time.sleep(0.05)
         time.sleep(options.settle_s)
         family = [psutil.Process(worker.pid), *psutil.Process(worker.pid).children()]
         reducers = [pid for name in cluster.names for pid in cluster.reducer_pids(name)]

@@ -1,8 +1,9 @@
 """Times the paths beside the main one: pooling, cluster start, the command's start-up, and reporting.
 
-python benchmarks/small_paths.py
+python benchmarks/small_paths.py [--scale 1] [--reducers N]
 """
 
+import argparse
 import asyncio
 import os
 import subprocess
@@ -25,6 +26,15 @@ CLIENTS = 100
 BATCHES_PER_S = 20
 LOAD_S = 5
 
+parser = argparse.ArgumentParser(usage=__doc__)
+parser.add_argument("--scale", type=float, default=1, help="0.1 makes a tenth of the runs and calls")
+parser.add_argument("--reducers", type=int, help="of each node")
+options = parser.parse_args()
+
+
+def scaled(count):
+    return max(round(count * options.scale), 1)
+
 
 def show(name, times_s):
     median, p99, low, high = np.median(times_s), np.quantile(times_s, 0.99), min(times_s), max(times_s)
@@ -42,7 +52,7 @@ def timed(call):
 
 def time_pooling():
     rng = np.random.default_rng()
-    for reports, runs in ((2_000, 500), (1_000_000, 5)):
+    for reports, runs in ((2_000, scaled(500)), (scaled(1_000_000), scaled(5))):
         estimates = rng.binomial(20, 0.3, reports) / 20
         with np.errstate(divide="ignore"):
             precisions = 19 / (estimates * (1 - estimates))
@@ -55,9 +65,9 @@ def time_pooling():
 
 def time_cluster_start(folder):
     times_s = []
-    for run in range(3):
+    for run in range(scaled(3)):
         started = time.perf_counter()
-        with LocalCluster(folder / f"start-{run}"):
+        with LocalCluster(folder / f"start-{run}", reducers=options.reducers):
             times_s.append(time.perf_counter() - started)
     show("three new nodes, until healthy", times_s)
 
@@ -69,12 +79,12 @@ def time_command(cluster):
             subprocess.run, command, env=os.environ | cluster.env(), capture_output=True, check=True
         )
         run()
-        show(f"clippool {arguments[0]}, start to exit", [timed(run) for _ in range(15)])
+        show(f"clippool {arguments[0]}, start to exit", [timed(run) for _ in range(scaled(15))])
 
 
 def time_reporting(reporter, name, calls, gap_s=0.0):
     times_s = []
-    for shard in range(calls):
+    for shard in range(scaled(calls)):
         times_s.append(timed(partial(reporter.report, "reported", shard, 0.35, 83.5, 20)))
         if gap_s:
             time.sleep(gap_s)
@@ -91,11 +101,11 @@ async def time_batches(cluster):
         waits_s.append(time.perf_counter() - sent_at.pop(rows[: PACKED.size]))
 
     reporters = [client.reporter(on_receipt=on_receipt) for client in clients]
-    count = CLIENTS * BATCHES_PER_S * LOAD_S
+    count = scaled(CLIENTS * BATCHES_PER_S * LOAD_S)
     rows = [PACKED.pack(key_of("batched"), shard, 0, 0.35, 83.5, 20) for shard in range(3 * count)]
     started, cpu_s = time.perf_counter(), time.process_time()
     for at in range(count):
-        if (early_s := started + at * LOAD_S / count - time.perf_counter()) > 0.001:
+        if (early_s := started + at / (CLIENTS * BATCHES_PER_S) - time.perf_counter()) > 0.001:
             await asyncio.sleep(early_s)
         sent_at[rows[3 * at]] = time.perf_counter()
         reporters[at % CLIENTS].report_rows(b"".join(rows[3 * at : 3 * at + 3]))
@@ -111,7 +121,10 @@ def main(folder):
     os.environ["PYTHONPYCACHEPREFIX"] = str(folder / "bytecode")
     print(f"{len(os.sched_getaffinity(0))} cores, Python {sys.version.split()[0]}; medians")
     time_pooling()
-    with LocalCluster(folder / "cluster") as cluster, clippool.Client(cluster.urls, cluster.token) as client:
+    with (
+        LocalCluster(folder / "cluster", reducers=options.reducers) as cluster,
+        clippool.Client(cluster.urls, cluster.token) as client,
+    ):
         for job in ("reported", "batched"):
             client.submit(job, **SPEC)
         time_command(cluster)

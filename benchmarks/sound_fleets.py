@@ -1,6 +1,6 @@
 """How often sound workers are doubted, checked or convicted, on fleets of uneven sizes and speeds.
 
-    python -m benchmarks.sound_fleets 6 100  # the runs, and the first seed
+    python -m benchmarks.sound_fleets 6 100 60  # the runs, the first seed, and the jobs of each run
 
 It runs the real scheduler, workers' logic and record in virtual time. Failures take five times as long.
 """
@@ -24,7 +24,7 @@ from clippool.scheduler.messages import FIRST_REPLAY
 from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet
 
-JOBS, SHARDS = 60, 200
+JOBS, SHARDS = int(sys.argv[3]) if len(sys.argv) > 3 else 60, 200
 ROLLOUTS = 1, 1, 2  # of the jobs that run together
 SPEEDS = 1, 0.5, 2, 1  # the workers have them in turn
 SPOT, PREEMPTED_EVERY_S = 3, 15  # the last workers. They come back under their names
@@ -94,4 +94,4 @@ def main(runs, first_seed=0):
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(*map(int, sys.argv[1:3]))

@@ -1,6 +1,6 @@
 """Takes over the largest job with from_job, and prints the time and the largest reducer's memory.
 
-python benchmarks/taking_over.py [METRICS]
+python benchmarks/taking_over.py [METRICS [SHARDS]]
 """
 
 import os
@@ -18,7 +18,8 @@ from clippool.node.local import LocalCluster
 from clippool.simulate.meter import Meter
 
 METRICS = [f"m{at:02}" for at in range(int(sys.argv[1]) if len(sys.argv) > 1 else limits.MAX_METRICS)]
-REPORTS = limits.MAX_SHARDS * 19 // 20
+SHARDS = int(sys.argv[2]) if len(sys.argv) > 2 else limits.MAX_SHARDS
+REPORTS = SHARDS * 19 // 20
 
 
 def measured(cluster, name, work):
@@ -38,7 +39,7 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=1) as cluster:
         os.environ.update(cluster.env())
         with clippool.Client(timeout=300) as client, client.reporter("w") as reporter:
-            spec = {"shards": limits.MAX_SHARDS, "deadline_s": 3600, "close": "manual"}
+            spec = {"shards": SHARDS, "deadline_s": 3600, "close": "manual"}
             old = client.submit("old", metrics={name: {"value_range": (-9, 9)} for name in METRICS}, **spec)
             send(reporter, old.id, np.arange(REPORTS), METRICS, np.random.default_rng())
             measured(cluster, "cancel", old.cancel)

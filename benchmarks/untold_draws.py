@@ -1,6 +1,6 @@
 """What the first draws that a lost worker never told of do to a result, in virtual time.
 
-    python -m benchmarks.untold_draws 40  # the runs of each world, with six jobs in each
+    python -m benchmarks.untold_draws 40 100  # the runs of each world, and the shards of their six jobs
 
 Such a draw is *unlisted*: its rerun counts, and `redrawn` does not have it. Shifts and biases are in the
 standard errors of the same job's first draws, and widths are over their interval's.
@@ -24,7 +24,8 @@ from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet, result_of
 
-JOBS, SHARDS, ROLLOUTS, PASS_RATE, KILLERS = 6, 100, 20, 0.7, 0.001
+SHARDS = int(sys.argv[2]) if len(sys.argv) > 2 else 100
+JOBS, ROLLOUTS, PASS_RATE, KILLERS = 6, 20, 0.7, 0.001
 FAULTS = "waves", "cut off", "killers"
 
 
