@@ -43,3 +43,7 @@ as void. The checker knew of no such redo, since the job never closed.
 
 Two files with `rollout` 0 and 1 that score 0.1 and 0.9 were pooled by 0.15, as its docs say, and are now refused. So are three passes
 whose last is middling. `--repeats rollouts` gives 0.15's figure for both, and `--one-model` only for the first. So the changelog needs that step.
+
+## The quick tests
+
+`make quick`, which CI does not run, failed 15 tests, as it does in 0.15. They start a process or open a socket and lacked the `integration` mark, which they now have.

@@ -137,6 +137,7 @@ def test_a_gate_takes_a_margin_from_numpy():
     assert "could hide a loss (overall)" in verdict.text
 
 
+@pytest.mark.integration
 def test_a_tag_finds_tasks_with_long_names(tmp_path):
     ids = [f"t{at}" + "x" * 20 * at for at in range(10)]
     (scores := tmp_path / "scores.csv").write_text(as_csv("task_id,score", [(id, 1) for id in ids]))

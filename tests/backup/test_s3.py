@@ -40,6 +40,7 @@ def test_with_no_credentials_it_is_refused_before_any_client_is_made(monkeypatch
         open_store("s3://bucket/prefix")
 
 
+@pytest.mark.integration
 def test_a_server_with_no_bulk_deletion_can_delete(monkeypatch):
     class Server(BaseHTTPRequestHandler):
         def do_DELETE(self):

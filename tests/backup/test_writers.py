@@ -233,6 +233,7 @@ def test_a_keeper_that_is_stopped_just_as_its_writer_speaks_stops(monkeypatch):
     asyncio.run(scenario())
 
 
+@pytest.mark.integration
 def test_a_writer_that_is_sending_is_not_ended(monkeypatch):
     @asynccontextmanager
     async def slow_shipper(command, *rest, real=keeper.running, **options):

@@ -67,6 +67,7 @@ def test_forks_keep_to_a_cpu_quota(set_groups):
 
 
 @pytest.mark.parametrize(("kills_group", "said"), [(1, "MemoryError"), (0, "")])
+@pytest.mark.integration
 def test_the_process_that_pools_fails_alone_where_the_kernel_would_kill_the_node(
     tmp_path, set_groups, kills_group, said
 ):

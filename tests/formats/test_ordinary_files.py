@@ -104,6 +104,7 @@ def test_promptfoos_tests_may_have_several_policies_but_one_test_may_not(tmp_pat
         "task,tag\na,x\nB,X.\nc,x\n",
     ],
 )
+@pytest.mark.integration
 def test_a_file_of_tags_is_read_as_one_of_scores_is(tmp_path, text):
     (scores := tmp_path / "scores.csv").write_text("task_id;score\na;1\nb;0\nc;1\nd;0\n")
     (tags := tmp_path / "tags.csv").write_text(text)
@@ -111,6 +112,7 @@ def test_a_file_of_tags_is_read_as_one_of_scores_is(tmp_path, text):
     assert {tag: one["tasks"] for tag, one in by_tag.items()} == {"x": 3}
 
 
+@pytest.mark.integration
 def test_tags_name_lm_evals_documents_by_their_ids(tmp_path):
     def samples(task):
         rows = (
@@ -166,6 +168,7 @@ def test_an_lm_eval_job_pairs_with_the_harnesss_own_files(tmp_path, tasks):
         compare(read_files(tmp_path), job(["other"]))
 
 
+@pytest.mark.integration
 def test_a_misspelt_row_is_no_further_model(tmp_path):
     rows = [f"{model},{task},{task % 2}\n" for model in ("gpt", "llama") for task in range(8)]
     (path := tmp_path / "all.csv").write_text("model,task_id,score\n" + "".join(rows[:-1]) + "Llama.,7,0\n")

@@ -91,6 +91,7 @@ def test_tau2_simulations_that_were_discarded_do_not_count(tmp_path):
     ]
 
 
+@pytest.mark.integration
 def test_promptfoos_providers_have_their_own_groups_and_their_own_errors(tmp_path):
     rows = [
         {"promptIdx": at, "testIdx": test, "provider": name, "score": 1 - at, "failureReason": 2 * at}
@@ -103,6 +104,7 @@ def test_promptfoos_providers_have_their_own_groups_and_their_own_errors(tmp_pat
     assert "flaky: 6 of the results are errors" in notes and "steady: 6" not in notes
 
 
+@pytest.mark.integration
 def test_lm_evals_folder_splits_by_model(tmp_path):
     for score, model in enumerate("ab"):
         time, totals = f"2026-01-01T1{score}-00-00.000001", {"quiz": {"acc,none": score}}
@@ -112,6 +114,7 @@ def test_lm_evals_folder_splits_by_model(tmp_path):
     assert as_json("compare", tmp_path, "--split-by", "model")[0]["difference"] == 1
 
 
+@pytest.mark.integration
 def test_compare_takes_the_size_of_a_benchmark(tmp_path):
     for name, count in ("a.json", 5), ("b.json", 10):
         write(tmp_path / name, {"no_generation": [], "resolved": IDS[:count]})
