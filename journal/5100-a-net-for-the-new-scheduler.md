@@ -22,7 +22,7 @@ The oracle allows four things that a first version refused:
 
 - **A failure is held back for 0.5 to 2 s** in a job with `score_on_error`, and frames meanwhile say that its draw still runs. So its age can be that much greater than its function ran. Its stored length grows likewise, so the comparison stays fair. A time-out is held too, even with no `score_on_timeout`.
 - **A cancel does not wait for a ban's redo,** so a cancelled result may list a banned worker's scores.
-- **A redo that names a shard drops the lost draws that the shard took over** by `from_job`, though the job's own stay.
+- **A redo that names a shard drops the lost draws that the shard took over** by `from_job`, though the job's own stay. Leaving out the worker of such a score drops that worker's losses, and makes the others unknown, as in 0.15.
 - **`rollouts_run` lacks trials,** and draws that were not heard to start before a cancel.
 
 A living worker's draws may also be lost while messages between nodes are dropped or late, or two leaders both reach all replicas. Kills, pauses, cuts and moves excuse nothing.
@@ -48,12 +48,16 @@ We knew of one way to get there. The net met it in one of its first twelve seeds
 |---|---|
 | Forget all of a job's ages at any gap | Replicas mostly differ by the write that is under way, so an ordinary takeover could make a whole zone's draws `unaccounted` |
 | Give each row and age the number of its turn, and believe no age that is older than its runner's last score | It is exact, and needs none of the five rules. But it adds 4 bytes to every stored row, and a pass over all scores to every claim |
-| **By runner, in the rare paths** | Chosen. A replica's usual write does nothing more |
+| **By runner, in the rare paths** | Chosen. A replica's usual write does nothing more. The writer's turn took 1.9 to 2.8 ms against 1.8 to 2.3, on a busy machine |
 
 The first two were argued, not built. One case is left, which the second would close: a write that is overtaken by a copy of later scores puts old ages back.
 They are believed only if that replica then misses the later write, and the other has restarted. It is in `tests/known_issues/test_ages.py`.
 
 A lost draw whose worker's other score turns up later, from a disk that its leader could not read, also keeps its age.
+
+## What it found
+
+After that fix, about 750 random schedules broke no promise. Two more showed rules of 0.15 that the oracle lacked, which are in the list above.
 
 ## What it does not cover
 

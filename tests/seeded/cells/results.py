@@ -8,6 +8,7 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
 from tests.seeded.cells.rows import SLACK_S, check_rows, rows_of
+from tests.seeded.cells.truth import Voiding
 from tests.seeded.story import require
 
 
@@ -82,9 +83,11 @@ def _check_listing(story, outcomes):
         require(is_same, "wrong draw counts", story, f"{shown} in place of {row}")
         named = [one for one in shown.lost if one.lost_by]
         if redone := _redone_after_resuming(story):
-            # A redo that names a shard may drop what it inherited. One of a worker makes that unknown.
+            # An inherited score takes its lost draws with it if its shard is named. If its worker is, only
+            # that worker's own go, and the others become unknown.
             is_named = any(shown.shard in one.shards for one in redone)
-            require(shown.lost or is_named or not lost, "unlisted draw", story, f"{shown} lost {lost}")
+            others = [row for row in lost if not any(row.worker.name in one.workers for one in redone)]
+            require(shown.lost or is_named or not others, "unlisted draw", story, f"{shown} lost {lost}")
             lost = lost[len(lost) - max(len(named), sum(one.story is story for one in lost)) :]
         losers = [one.lost_by[0] for one in named]
         is_true = losers == [one.worker.name for one in lost] and (redone or len(named) == len(shown.lost))
@@ -95,7 +98,11 @@ def _check_listing(story, outcomes):
 
 
 def _redone_after_resuming(story):
-    return story.redone + _redone_after_resuming(story.forerunner) if story.forerunner else []
+    """All that may have voided a score which one job took over from another."""
+    if not (old := story.forerunner):
+        return []
+    left_out = set(story.spec.without_workers or ()) if old.forerunner else None
+    return story.redone + [Voiding("", set(), left_out, 0)] * bool(left_out) + _redone_after_resuming(old)
 
 
 def _check_figures(story, outcomes, workers):
