@@ -105,7 +105,7 @@ async def steady_load(cluster, asked):
         await job.result(timeout=600)
         waits_ms.append((time.monotonic() - began) * 1e3)
         if not number % asked.jobs and (backup := (await client.cluster()).backup):
-            ages_s.append(backup.age_s)
+            ages_s.append(np.inf if backup.age_s is None else backup.age_s)
             if asked.freeze and number == 5 * asked.jobs:
                 cluster.pause(backup.node)
 

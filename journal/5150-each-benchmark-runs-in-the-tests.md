@@ -25,3 +25,5 @@ pause its nodes.
 `untold_draws` from 43 to 8, with a new size argument. `calibration` divides by a standard error of 0 at two
 trials, so it runs eight. `seated_worker` failed on a busy machine when no rollout had ended yet, and now waits
 for the first.
+`continuous_backup` failed once on two cores, when the cluster gave no age for its backup. It now prints
+that as an infinite age. On two cores, two cases at a time, the usual cases took 445 in all.
