@@ -14,7 +14,7 @@ from clippool.node.backup.stores import open_store
 from clippool.server import changes
 from clippool.storage.encoding import CheckedJob, unpack_reports
 from tests.node.test_backup_late import operator_of
-from tests.protocol.written import GRANTED, LOST, Row, V
+from tests.protocol.written import DENIED, GRANTED, LOST, Row, V
 from tests.reducer.staging import run
 from tests.reducer.test_held_draws import Leader, scores, well
 
@@ -135,6 +135,23 @@ def test_old_disks_get_back_the_scores_that_came_first_though_the_same_draws_wer
         assert causes == [["retried"], ["preempted"], ["preempted"]]  # its shard's starts are forgotten
         [job] = interrupted.close_all([backup.job()[1]], 9)
         assert b"second" not in unpack_reports(job.packed.counted).draws.text
+
+    story(test)
+
+
+def test_a_restore_lists_the_draws_that_were_denied_because_old_disks_lacked_their_scores(story):
+    async def test(world, leader, backup):
+        await leader.write([Row(at, GRANTED) for at in (0, 4, 8)])
+        disks = copy_disks(world)
+        await leader.write(scores([0]))
+        await backup.save()
+        await leader.write(scores([4]))  # which the series lacks too
+        await go_back(world, disks)
+        await leader.write([Row(0, DENIED), Row(4, DENIED), Row(4, draw=1), Row(8)])
+        assert await topping_up.top_up(backup.operator, await backup.reach(), *backup.job())
+        await leader.write(scores([1, 2, 3, 5, 6, 7, 9, 10, 11]))
+        listed = await leader.rollouts()
+        assert [loss.cause for loss in listed[1, 0].lost] == ["retried"]
 
     story(test)
 
