@@ -104,7 +104,8 @@ class Worker:
         self.link, self.clock_s = gate << GATE_SHIFT | next(world.serials), world.random.uniform(0, 1e5)
         info = {"zone": name, "form": "rollout", "run_id": str(self.link), **info}
         self.info = WorkerInfo(name, "t:run", slots=slots, **info)
-        self.key = Runner(name, self.info.team or "", "", self.info.run_id, self.info.task_version or "").key
+        version = self.info.task_version or self.info.code or ""
+        self.key = Runner(name, self.info.team or "", "", self.info.run_id, version).key
         self.seats, self.news, self.waiting, self.order = {}, {}, [], itertools.count()
         self.briefs, self.holds = {}, {}
         self.leader = self.session = self.frames = self.answers = self.running = 0

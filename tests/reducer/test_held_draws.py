@@ -223,6 +223,20 @@ async def test_a_goal_that_is_met_stops_the_job_while_its_leader_awaits_more(wor
 
 
 @scenario
+async def test_a_look_waits_for_a_first_draw_that_a_quick_copy_has_overtaken(world):
+    leader = await Leader(world).submit(min_coverage=1, stop=Goal(0.3))
+    order = order_of(leader.holders()["n0/0"].spec).tolist()
+    slow, *others = (4 * shard + at for shard in order[:100] for at in range(4))
+    running = [Row(slow, GRANTED), Row(slow, draw=1, scores=(1,)), Row(4 * order[100], GRANTED)]
+    await leader.write([*scores(others), *running])
+    await asyncio.sleep(5)
+    assert (await leader.read()).status == "running"
+    await leader.write(scores([slow]))
+    result = await leader.result()
+    assert (result.closed_by, result.rollouts, result.estimate) == ("stopped", 400, 0.5)
+
+
+@scenario
 async def test_a_job_that_misses_its_goal_closes_only_once_its_leader_awaits_nothing(world):
     leader = await Leader(world).submit(min_coverage=1, stop=Goal(0.001))
     await leader.write(scores(range(ROLLOUTS)))

@@ -79,7 +79,10 @@ def _check_run(story, row, run):
     if row.stage == Stage.DENIED:
         require(not run.begun or run.ended_as(Happened.HANDED_BACK), "denied draw began", story, run)
     if run.is_acknowledged and run.forgotten_at < story.closed_at:  # `_check_loss` judges a lost one
-        require(row.stage >= Stage.LOST, "lost acknowledged score", story, f"{run} has {row}")
+        verdicts = story.verdicts.get((row.rollout, row.draw), ())
+        was_lost_first = any(one.stage == Stage.LOST and one.at <= run.forgotten_at for one in verdicts)
+        is_kept = row.stage == Stage.SCORED or (row.stage == Stage.LOST and was_lost_first)
+        require(is_kept, "lost acknowledged score", story, f"{run} has {row}")
 
 
 def _check_score(story, row, same_rollout):

@@ -1,0 +1,64 @@
+"""Open bugs of the cell, with a scripted fleet and store."""
+
+import pytest
+
+from clippool.cell.silence import RESTART_LEASE_S
+from clippool.protocol.job.outcome import conclude
+from clippool.protocol.reports.values import Reports
+from tests.cell.evaluations import Evaluation
+from tests.cell.fleet import error
+from tests.cell.test_frames import started
+from tests.cell.test_truth import MAX_EXTRA, SLOW, runs_of
+from tests.cell.world import World, steady
+from tests.known_issues.test_bounds import known
+from tests.protocol.drawn import sealed_of
+
+pytestmark = pytest.mark.slow
+
+
+@known("a leader counts only the time for which it has listened itself")
+def test_new_leaders_do_not_put_off_the_loss_of_draws_whose_ages_are_forgotten():
+    world, job, gone, _ = started(steady(1), shards=4)
+    world.turn_s = 0.2
+    gone.die()
+    job.ages.clear()
+    for _ in range(4):
+        world.new_leader()
+        world.run(RESTART_LEASE_S * 2 / 3)
+    assert job.lost
+
+
+@known("a trial has no row in the job's table")
+def test_rollouts_run_counts_trials():
+    world = World(steady(1), turn_s=0.05)
+    world.fleet(2)
+    world.worker(task=lambda held, random: error())
+    job = world.submit(40)
+    world.finish()
+    result = conclude(sealed_of(job.spec, Reports(draws=job.draws())), 3).job.result
+    assert result.rollouts_run == len(world.starts)
+
+
+@known("only a `task_version` in the job's spec limits its workers")
+@pytest.mark.parametrize("field", ["task_version", "code"])
+def test_a_job_counts_one_version_of_its_workers_code(field):
+    world = World(steady(1), turn_s=0.05)
+    world.worker(**{field: "old"})
+    job = world.submit(10)
+    world.until(job.counted)
+    world.worker(**{field: "new"})
+    world.finish()
+    assert {job.runners[row.runner].version for row in job.counted().values()} == {"old"}
+
+
+@known("a new fleet's slow workers fill their slots before they are found, and those draws run again")
+def test_slow_workers_cost_a_small_job_few_extra_rollouts():
+    assert runs_of(SLOW, 1).extra.mean() < MAX_EXTRA
+
+
+@known("waves cost more than the draws that they interrupt, probably the scores that await a frame")
+def test_waves_cost_no_more_extra_rollouts_than_they_did_the_old_scheduler():
+    """That took 1.32 to 1.36% on this fleet, of which the slow worker's first draws are 1.28%."""
+    slots = 128, 64, 32, 48, 96, 32, 64, 40, 72, 32, 56, 32
+    fleet = Evaluation(shards=2500, rollouts=1, slots=slots, draw_s=5, slow=1, preempted=0.1, crashes=0.002)
+    assert runs_of(fleet, 2).extra.mean() < 0.014
