@@ -33,8 +33,9 @@ test: bytecode
 test-clusters: bytecode
 	$(OFFLINE) $(BIN)/pytest -n $(TEST_PROCESSES) $(PYTEST_OPTIONS) --pool clusters --ignore tests/test_packaging.py
 
+# These wait for a core for much of their time, so they have longer before they are taken to hang.
 test-compute: bytecode
-	$(OFFLINE) nice -n 19 $(BIN)/pytest -n $(COMPUTE_PROCESSES) $(PYTEST_OPTIONS) --pool compute
+	$(OFFLINE) nice -n 19 $(BIN)/pytest -n $(COMPUTE_PROCESSES) $(PYTEST_OPTIONS) --pool compute --timeout 1500
 
 test-installs: bytecode
 	$(BIN)/pytest -n 1 $(PYTEST_OPTIONS) tests/test_packaging.py

@@ -54,12 +54,18 @@ def test_a_remove_first_finishes_the_handover_that_another_began(tmp_path):
         assert members(own, "n2") == ["n2", "n4", "n5"] and has_three_replicas(own)
 
 
-@pytest.mark.parametrize("knowing", ["nothing", "the fence", "what they have heard"])
+@pytest.mark.parametrize("knowing", ["nothing", "the fence", "what they have heard", "half of them all"])
 def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp_path, knowing):
     """The power fails before the nodes have noted the removal, or all of it."""
 
     def known_to(name):
         return msgspec.json.decode((own.data_dir(name) / "known.json").read_bytes(), type=Known)
+
+    def all_wait_for_n1():
+        """A node that has noted the removal starts its member, and then waits only for a quorum of three."""
+        noted = {name for name in own.names if all(node.name != "n1" for node in known_to(name).nodes)}
+        reasons = {name: "catching up" if name in noted else "n1" for name in own.names}
+        return len(noted) < 3 and all(reason in waiting(own, name) for name, reason in reasons.items())
 
     async def drop_n1_as_0_12_did(operator):
         await operator._remove_from_etcd([operator.config.node("n1")])
@@ -75,11 +81,16 @@ def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp
             os.kill(pid, signal.SIGSTOP)
         before = {name: known_to(name) for name in own.names}
         operating(own, drop_n1_as_0_12_did)
-        if knowing == "the fence":
+        if knowing == "half of them all":
+            eventually(lambda: all(len(known_to(name).nodes) == 4 for name in ("n3", "n4")))
+        if knowing in ("the fence", "half of them all"):
             eventually(lambda: all("n1" in known_to(name).roster.fenced for name in own.names))
         own.kill("n1")
         own.power_off(*own.names)
-        for name in own.names if knowing != "what they have heard" else ():
+        for name in ("n2", "n5") if knowing == "half of them all" else ():
+            known = replace(before[name], roster=known_to(name).roster)
+            (own.data_dir(name) / "known.json").write_bytes(msgspec.json.encode(known))
+        for name in own.names if knowing in ("nothing", "the fence") else ():
             known = known_to(name)
             roster = (
                 replace(known.roster, fenced={"n1": 10**6}) if knowing == "the fence" else before[name].roster
@@ -87,7 +98,7 @@ def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp
             path = own.data_dir(name) / "known.json"
             path.write_bytes(msgspec.json.encode(replace(before[name], roster=roster)))
         own.start(*own.names)
-        eventually(lambda: own.ledger_leader() or all("n1" in waiting(own, name) for name in own.names))
+        eventually(lambda: own.ledger_leader() or all_wait_for_n1())
         cli("cluster", "recover", own.dir, "--without", "n1")
         eventually(lambda: has_three_replicas(own))
         eventually(lambda: api("GET", f"/v1/jobs/{job}").status == 200)

@@ -1,5 +1,6 @@
 """A leader's writer, against replicas that are plain dicts and answer late, out of order or never."""
 
+import gc
 import sys
 from collections import defaultdict
 from random import Random
@@ -185,6 +186,7 @@ def test_a_turn_makes_no_call_for_each_row_or_job():
         writer, count = writer_of(range(jobs)), [0]
         rows = [(token, rollout, Stage.GRANTED) for token in range(jobs) for rollout in range(5)]
         turn = changes(1, rows, range(jobs))
+        gc.disable()  # or another test's finalizers could be counted
         sys.setprofile(lambda *_: count.append(count.pop() + 1))
         try:
             writer.write(turn)
@@ -193,10 +195,12 @@ def test_a_turn_makes_no_call_for_each_row_or_job():
                 writer.on_written(batch, name, bytes(len(write.heads) // HEAD.itemsize), 0)
         finally:
             sys.setprofile(None)
+            gc.enable()
         assert not writer.has_unsaved()
         return count[0]
 
-    assert calls(1000) <= calls(10) + 20
+    calls(10)  # a process's first turn also fills some caches
+    assert calls(1000) == calls(10)
 
 
 def sent_ages(batch):
