@@ -14,7 +14,6 @@ from functools import partial
 from unittest.mock import patch
 
 import numpy as np
-
 from clippool.scheduler.workers import suspicions
 from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet

@@ -16,11 +16,11 @@ from dataclasses import replace
 from functools import partial
 
 import numpy as np
+from clippool.worker.machine import WorkerMachine
+from tests.scheduler.agents import AgentFleet, World, result_of
 
 from clippool import pool
 from clippool.model.report import summarize
-from clippool.worker.machine import WorkerMachine
-from tests.scheduler.agents import AgentFleet, World, result_of
 
 SCORES = "slow failures", "slow passes", "cost"
 MIXED = World(slots=(8, 4, 4, 2, 2, 2, 1, 1, 1, 1, 1, 2), rollouts=10, slow=1, preempted=0.1, crashes=0.002)

@@ -14,7 +14,6 @@ from dataclasses import replace
 from functools import partial
 
 import numpy as np
-
 from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet
 from tests.scheduler.labs import Lab

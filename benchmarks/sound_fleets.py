@@ -14,15 +14,15 @@ from itertools import product
 from random import Random
 
 import numpy as np
+from clippool.scheduler.messages import FIRST_REPLAY
+from clippool.worker.machine import WorkerMachine
 from msgspec.structs import replace
+from tests.scheduler.agents import AgentFleet
 
 from clippool.model.provenance import source_key
 from clippool.record.fleet import FleetRecord
 from clippool.record.jobs import tallies_of
 from clippool.record.ran import Ran
-from clippool.scheduler.messages import FIRST_REPLAY
-from clippool.worker.machine import WorkerMachine
-from tests.scheduler.agents import AgentFleet
 
 JOBS, SHARDS = int(sys.argv[3]) if len(sys.argv) > 3 else 60, 200
 ROLLOUTS = 1, 1, 2  # of the jobs that run together

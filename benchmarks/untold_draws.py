@@ -15,14 +15,14 @@ from functools import partial
 from random import Random
 
 import numpy as np
-
-from clippool import pool
-from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
-from clippool.model.report import summarize
 from clippool.scheduler import quiet
 from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.worker.machine import WorkerMachine
 from tests.scheduler.agents import AgentFleet, result_of
+
+from clippool import pool
+from clippool.model.provenance import EVERY_ROLLOUT, unpack_scores
+from clippool.model.report import summarize
 
 SHARDS = int(sys.argv[2]) if len(sys.argv) > 2 else 100
 JOBS, ROLLOUTS, PASS_RATE, KILLERS = 6, 20, 0.7, 0.001

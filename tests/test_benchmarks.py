@@ -27,7 +27,6 @@ COMPUTING = {
     "closing_draws": "400 --cells --no-budgets",
     "compare": "2",
     "holding_draws": "0.001",
-    "loading_jobs.py": "2",
     "lost_draws": "'100 x 20' --trials 1 --seed 0 --processes 1",
     "one_archive.py": "{folder}/archive 50",
     "one_log.py": "{folder}/log --seconds 0.1",
@@ -35,10 +34,7 @@ COMPUTING = {
     "questions": "1 100",
     "record": "pairs 1 0 'two of 20 keep 85%, tasks vary'",
     "record_cost": "0.3",
-    "scheduling": "fleets 1 1",
     "scheduling_fleets": "new 1",
-    "scheduling_job": "100 4 200",
-    "scheduling_matcher": "5000 2 1 1",
     "shared_shards": "--trials 1 --seed 0",
     "small_samples": "--trials 1 --seed 0",
     "sound_fleets": "1 0 3",
@@ -49,7 +45,6 @@ COMPUTING = {
 ON_A_CLUSTER = {
     "access.py": "1 0.01",
     "burst_with_a_kill.py": "--pairs 1 --jobs 2 --reducers 1",
-    "busy_schedulers.py": "--seconds 1 --scale 0.002 --rollout-s 0.5 --seed 0",
     "closing_burst.py": "--jobs 1 --reducers 1 --workers 4",
     "continuous_backup.py": "cost 2 --shards 20 --seconds 1 --open-s 0.1 --runs 1 --only with",
     "exceptions.py": "2000",
@@ -81,7 +76,6 @@ COSTLY = {
     "small_paths.py",
 }
 LEFT_OUT = set() if os.environ.get("ALL_BENCHMARKS") == "1" else COSTLY
-ON_CELLS = {"main_job", "seated_worker"}
 NEEDS = {"inspect_cost.py": find_spec("inspect_ai"), "rollout_interfaces.py": which("curl")}
 NOT_RUN = {
     "absences": "it needs root, and waits out fixed absences",
@@ -91,7 +85,6 @@ NOT_RUN = {
     "public_results": "it needs published results, which the repository does not hold",
     "scaling": "it needs six cores for its nodes alone",
     "scheduling_checks": "its smallest run takes minutes",
-    "scheduling_cluster": "its smallest run takes most of a minute of CPU",
     "scheduling_draws": "its smallest run takes half a minute",
     "sweeps": "it is a library for other benchmarks",
 }
@@ -104,7 +97,7 @@ def output_of(name, arguments, folder):
     places = {"folder": folder, "three_cores": ",".join(map(str, cores))}
     program = [f"benchmarks/{name}"] if name.endswith(".py") else ["-m", f"benchmarks.{name}"]
     command = [sys.executable, *program, *(word.format(**places) for word in shlex.split(arguments))]
-    env = os.environ | {"TMPDIR": str(folder)} | ({"CLIPPOOL_CELLS": "1"} if name in ON_CELLS else {})
+    env = os.environ | {"TMPDIR": str(folder)}
     out, errors = folder / "stdout", folder / "stderr"  # not pipes, which a leftover child would hold open
     with (
         out.open("w") as stdout,

@@ -39,7 +39,7 @@ def cpus_in(text):
 
 def kill_leader(cluster, fault):
     reducers = list(reducers_of(cluster.config.nodes))
-    {"kill": cluster.kill, "pause": cluster.pause}[fault](node_of(Places(reducers, None, 0).owner_of(TASK)))
+    {"kill": cluster.kill, "pause": cluster.pause}[fault](node_of(Places(reducers, 0).owner_of(TASK)))
 
 
 def local(options):

@@ -14,7 +14,7 @@ from clippool.client.transport.address import Access
 from clippool.dispatch import relayed
 from clippool.dispatch.gate import Gate
 from clippool.dispatch.places import Places
-from clippool.model.errors import Forbidden, Invalid, Malformed, TooLarge, Unauthorized
+from clippool.model.errors import Forbidden, Malformed, TooLarge, Unauthorized
 from clippool.model.tokens import NamedToken, digest
 from clippool.server import fleet, tunnels
 from clippool.server.auth import Auth
@@ -40,14 +40,14 @@ def frame(body=b"", hello=None):
 class Node:
     """It is also its gate's port, and the keeper of its credentials."""
 
-    def __init__(self, number=1, has_gate=True, upgrades=True):
-        self.places, self.sent, self.admitted = Places(["a"], None, 0), [], asyncio.Event()
+    def __init__(self, number=1, upgrades=True):
+        self.places, self.sent, self.admitted = Places(["a"], 0), [], asyncio.Event()
         self.admitted.set()
         self.auth = Auth({"good": ["report"], "reader": ["read"]}, now=lambda: 0)
         self.auth.set_named({"lab": NamedToken(digest("named"), ["report"], "", ("red",))})
         self.auth.confirm(0)
         self.router, self.gate = Router(self.auth), Gate(self, self, number)
-        self.fleet = FleetPort(self.gate, self.router) if has_gate else None
+        self.fleet = FleetPort(self.gate, self.router)
         self.reducer = Mock(**{"peers.name": f"n{number}/0"})
         self.router.add(tunnels.routes(self.reducer, self.fleet))
         self.port = ClientPort(
@@ -78,7 +78,7 @@ class Node:
         self.gate.on_answers(relayed.Answers(list(zip(frames.links, frames.frames, strict=True))))
 
     def move(self, *reducers):
-        self.places = Places(reducers, None, 0)
+        self.places = Places(reducers, 0)
         self.gate.on_moved()
 
 
@@ -145,17 +145,16 @@ async def test_a_hello_gets_its_tokens_team_whatever_it_claims_and_later_frames_
 
 
 @pytest.mark.parametrize(
-    ("token", "has_gate", "error", "words"),
+    ("token", "error", "words"),
     [
-        ("wrong", True, Unauthorized, "refused the token"),
-        ("reader", True, Forbidden, "role report"),
-        ("good", False, Invalid, "CLIPPOOL_CELLS=1"),
+        ("wrong", Unauthorized, "refused the token"),
+        ("reader", Forbidden, "role report"),
     ],
 )
 @scenario
-async def test_a_refused_connection_ends_the_link_with_the_cause(token, has_gate, error, words):
+async def test_a_refused_connection_ends_the_link_with_the_cause(token, error, words):
     with pytest.raises(error, match=words):
-        await start_worker((await Node(has_gate=has_gate).start()).url, token=token).running
+        await start_worker((await Node().start()).url, token=token).running
 
 
 @pytest.mark.parametrize(
@@ -195,7 +194,7 @@ async def test_revoking_a_token_ends_its_open_connections(upgrades):
 @scenario
 async def test_workers_hear_only_of_their_own_leaders_move():
     node = await Node().start()
-    after = Places(["a", "b"], None, 0)
+    after = Places(["a", "b"], 0)
     stays, moves = (next(f"t{n}" for n in range(99) if after.owner_of(f"t{n}") == one) for one in "ab")
     staying, moving = (await connected(node.url, tasks=(stays, moves))).tasks
     moving.send(frame())

@@ -40,7 +40,7 @@ class Rig:
     def __init__(self, monkeypatch):
         monkeypatch.setattr(leader, "Cell", Echo)
         self.answers = defaultdict(list)
-        self.port = Mock(now=time.monotonic, wall_s=time.time, send=self._send, places=Places(["a"], None, 0))
+        self.port = Mock(now=time.monotonic, wall_s=time.time, send=self._send, places=Places(["a"], 0))
         self.port.name, self.port.soon = "a", asyncio.get_running_loop().call_soon
         reducer = Mock(tasks=Tasks(), **{"ports.random": Random(0), "ports.clock.busy_s": time.thread_time})
         self.cells = Cells(reducer, self.port)
@@ -93,7 +93,7 @@ async def test_a_cell_that_fails_is_replaced_and_its_jobs_are_asked_for_again(mo
 async def test_a_leader_whose_task_has_moved_says_no_more(monkeypatch):
     rig = Rig(monkeypatch)
     rig.hear(1, [0])
-    cell, rig.port.places = rig.cells.leaders["t"].cell, Places(["b"], None, 0)
+    cell, rig.port.places = rig.cells.leaders["t"].cell, Places(["b"], 0)
     rig.cells.on_moved()
     await asyncio.sleep(2 * TURN_S)
     assert not (rig.cells.leaders or rig.answers or cell.turns)

@@ -1,6 +1,5 @@
 """The main job's benchmark, at a tiny size."""
 
-import os
 import subprocess
 import sys
 
@@ -19,7 +18,6 @@ def test_every_answer_is_right_though_the_leaders_node_is_killed(tmp_path, light
     ran = subprocess.run(
         [sys.executable, "-m", "benchmarks.main_job", "local", str(tmp_path), *size.split(), light],
         cwd=REPOSITORY,
-        env=os.environ | {"CLIPPOOL_CELLS": "1"},
         capture_output=True,
         text=True,
     )

@@ -27,7 +27,7 @@ SHARDS, PER_SHARD, SLOTS = 12, 4, 8
 @pytest.fixture(scope="module")
 def cells(tmp_path_factory):
     folder = tmp_path_factory.mktemp("cells")
-    cluster = LocalCluster(folder, reducers=1, prefix=lambda _: ["env", "CLIPPOOL_CELLS=1"])
+    cluster = LocalCluster(folder, reducers=1)
     path = folder / "cluster.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"tls": True}))
     with cluster:
@@ -45,10 +45,10 @@ class Fleet:
         (folder / f"{self.module}.py").write_text("from tests.fleet.task import run\n")
         (folder / "starts").touch()
 
-    def hire(self, cells="1", **options):
+    def hire(self, **options):
         name = f"{self.module}-{len(self.workers)}"
         arguments = ["worker", "--task", self.task, "--name", name, "--concurrency", str(SLOTS)]
-        env = {"PYTHONPATH": str(REPOSITORY), "WHO": name, "CLIPPOOL_CELLS": cells}
+        env = {"PYTHONPATH": str(REPOSITORY), "WHO": name}
         self.workers[name] = subprocess.Popen(
             [sys.executable, "-m", "clippool", *arguments],
             cwd=self.folder,
@@ -90,7 +90,7 @@ class Fleet:
         return {one.name: one for one in self.client.workers().workers if one.name in self.workers}
 
     def leaders_node(self):
-        return node_of(Places(list(reducers_of(self.cluster.config.nodes)), None, 0).owner_of(self.task))
+        return node_of(Places(list(reducers_of(self.cluster.config.nodes)), 0).owner_of(self.task))
 
     def audit(self, job):
         """Each rollout must count once, with its own score. Returns the counted runs, and the lost draws."""
@@ -168,11 +168,6 @@ def test_a_banned_workers_scores_are_run_again(fleet):
     fleet.release()
     assert {who for _, _, who in fleet.audit(job)[0]} == {other}
     assert fleet.statuses()[banned].standing == "banned"
-
-
-def test_a_worker_without_the_switch_is_told_what_to_do(fleet):
-    worker = fleet.workers[fleet.hire(cells="", stderr=subprocess.PIPE, text=True)]
-    assert "set CLIPPOOL_CELLS=1" in worker.communicate(timeout=TIMEOUT_S)[1] and worker.returncode
 
 
 def test_a_job_is_read_while_it_runs_and_then_resumed_verified_and_compared(fleet):

@@ -3,7 +3,6 @@
 import math
 
 import pytest
-
 from tests.scheduler import test_ages
 from tests.scheduler.agents import AgentFleet, result_of
 from tests.scheduler.test_charges import resumed_on_a_new_fleet

@@ -1,7 +1,6 @@
 """Open bugs of scheduling. The README's known issues describe each."""
 
 import pytest
-
 from tests.scheduler.agents import AgentFleet
 
 

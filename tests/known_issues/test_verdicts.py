@@ -4,6 +4,7 @@ from statistics import mean
 
 import numpy as np
 import pytest
+from tests.scheduler.labs import Lab
 
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
@@ -12,7 +13,6 @@ from clippool.pooling.killers import may_have_killed
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
 from tests.pooling.test_replaced_workers import overtaken, pooled, with_a_quick_worker
 from tests.pooling.worlds import holds
-from tests.scheduler.labs import Lab
 
 
 def known(reason, raises=AssertionError):

@@ -4,7 +4,6 @@ import math
 from random import Random
 
 import pytest
-
 from tests.scheduler.agents import AgentFleet
 from tests.scheduler.test_crosschecks import waiting_job
 

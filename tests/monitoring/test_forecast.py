@@ -2,11 +2,11 @@
 
 import numpy as np
 import pytest
+from clippool.scheduler.backlog import Backlog
 
 from clippool.model.spec import Spec
 from clippool.model.stop import Goal
 from clippool.protocol.reports.values import Reports
-from clippool.scheduler.backlog import Backlog
 from clippool.server.forecast import Moment, forecast
 from clippool.stopping import order_of
 

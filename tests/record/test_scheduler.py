@@ -4,13 +4,13 @@ from contextlib import closing
 from functools import partial
 
 import pytest
+from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.test_no_stalls import record
 
 from clippool.model.stop import Goal
 from clippool.record.doubts import Doubted, Findings
 from tests.plain_http import new_id
 from tests.record.test_cluster import FAULTY, faulty_lab, finish, listed, team_of
-from tests.scheduler.fleet import Fleet, Machine, Plan
-from tests.scheduler.test_no_stalls import record
 from tests.worker.crew import Crew, wait_for
 from tests.worker.test_teams import workers_of
 

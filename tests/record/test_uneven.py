@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-
 from clippool.scheduler.messages import Scored
 from clippool.scheduler.workers.reputation import comparable
+
 from tests.pooling.worlds import Run
 from tests.record.fleets import Lab
 

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-
 from clippool.dispatch.schedulers import TICK_S, Schedulers
+
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.reducer.background import FREE_PASSES, Background

@@ -4,6 +4,7 @@ import asyncio
 import math
 
 import pytest
+from clippool.scheduler.jobs.adviser import Adviser
 from msgspec.structs import replace
 
 from clippool.model.report import packed
@@ -12,7 +13,6 @@ from clippool.model.stop import Goal
 from clippool.model.submission import Submission
 from clippool.protocol.consensus import rounds
 from clippool.protocol.job import costs, outcome
-from clippool.scheduler.jobs.adviser import Adviser
 from clippool.stopping import Rule
 from tests.reducer.staging import finish, report, restart, run, submit, until
 

@@ -4,14 +4,14 @@ import asyncio
 from collections import Counter
 
 import pytest
-
 from clippool.dispatch.loader import MAX_HOLD_S, READS_AT_ONCE
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
-from clippool.model.spec import Spec
-from clippool.model.submission import Submission
 from clippool.scheduler import letters
 from clippool.scheduler.host import Host
 from clippool.scheduler.jobs import saving
+
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.model.spec import Spec
+from clippool.model.submission import Submission
 from clippool.server.routing import Request
 from clippool.wire.work import Tell, WorkerInfo, encode
 from tests.reducer.staging import run, until

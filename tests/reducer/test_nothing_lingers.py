@@ -5,6 +5,7 @@ import json
 import math
 
 import pytest
+from clippool.scheduler.jobs.job import TaskJob
 
 from clippool.dispatch import verdicts
 from clippool.ledger.verdicts import change_ruling
@@ -14,7 +15,6 @@ from clippool.model.report import packed
 from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
 from clippool.reducer.jobs import place_of
-from clippool.scheduler.jobs.job import TaskJob
 from clippool.server import amending
 from clippool.server.routing import Request
 from clippool.storage.late import LateReports

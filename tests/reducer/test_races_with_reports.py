@@ -2,12 +2,13 @@
 
 import math
 
+from clippool.scheduler.messages import FIRST_TRIAL
+from clippool.scheduler.tickets import sign
+
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.reports import outranked
 from clippool.reducer.thinning import Thinning
-from clippool.scheduler.messages import FIRST_TRIAL
-from clippool.scheduler.tickets import sign
 from clippool.server import reports, rollout_reads
 from tests.reducer.staging import run
 from tests.reducer.test_generations import scenario

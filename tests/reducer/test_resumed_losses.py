@@ -1,13 +1,13 @@
 """A redo's effect on lost draws reaches a later job, though no host has read the jobs in between."""
 
+from clippool.scheduler.jobs import checkpoints
+from clippool.scheduler.jobs.attempts import Listed
 from msgspec.structs import replace
 
 from clippool.model.censoring import ageless
 from clippool.model.note import Note, Tenure
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import key_of
-from clippool.scheduler.jobs import checkpoints
-from clippool.scheduler.jobs.attempts import Listed
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_relisted_losses import Scheduler, so_far
 

@@ -5,10 +5,7 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
-
-from clippool.dispatch import post
 from clippool.dispatch.limits import Keepers
-from clippool.reducer import contained
 from clippool.scheduler.home import Home
 from clippool.scheduler.host import Host
 from clippool.scheduler.jobs import saving
@@ -16,6 +13,9 @@ from clippool.scheduler.letters import Demand
 from clippool.scheduler.limits import Keeper
 from clippool.scheduler.matcher import Matcher
 from clippool.scheduler.offering import Offering
+
+from clippool.dispatch import post
+from clippool.reducer import contained
 from tests.reducer.staging import run, until
 from tests.reducer.test_job_errors import fail
 from tests.reducer.test_moving_hosts import Loads, beat, submit

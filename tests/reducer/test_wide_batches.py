@@ -46,7 +46,7 @@ def test_its_receipt_names_each_report_by_its_place_in_the_whole_batch():
     run(scenario)
 
 
-KINDS = {((f"metric {at}",), False): rows_of("known", [0]) for at in range(1000)}
+KINDS = {(f"metric {at}",): rows_of("known", [0]) for at in range(1000)}
 
 
 def save_kinds(world, kinds, presence=PRESENT):
@@ -68,7 +68,7 @@ def test_its_last_report_is_still_earlier_than_a_rival_that_overtakes_it():
     async def scenario(world):
         await submit(world, "known")
         row = rows_of("known", [0])
-        slow = asyncio.ensure_future(save_kinds(world, KINDS | {((), False): row}))
+        slow = asyncio.ensure_future(save_kinds(world, KINDS | {(): row}))
         await asyncio.sleep(0.001)
         await save(world, [row[:-8] + struct.pack("<d", 7)])
         assert not slow.done()

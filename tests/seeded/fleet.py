@@ -5,11 +5,11 @@ import math
 from random import Random
 
 import msgspec
+from clippool.scheduler.messages import FIRST_TRIAL
 
 from clippool.coding.messages import split
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
-from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.server.routing import Request
 from clippool.wire.work import (
     Assignment,

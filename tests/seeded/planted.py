@@ -8,6 +8,10 @@ from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
+from clippool.scheduler import host
+from clippool.scheduler.jobs.job import TaskJob
+from clippool.scheduler.messages import FIRST_TRIAL
+from clippool.scheduler.workers import fleet
 from msgspec.structs import replace
 
 from clippool.model.provenance import worker_of
@@ -27,10 +31,6 @@ from clippool.reducer import driver, process, rejoin
 from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.rejoin import Rejoin
-from clippool.scheduler import host
-from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.messages import FIRST_TRIAL
-from clippool.scheduler.workers import fleet
 from clippool.storage.log_end import LogWitness
 from clippool.storage.repair import Repair
 from tests.seeded.fakes import Log

@@ -6,13 +6,14 @@ import logging
 import warnings
 from unittest.mock import patch
 
+from clippool.scheduler.jobs.job import TaskJob
+
 from clippool.model.errors import ClippoolError
 from clippool.protocol.job.job_errors import JobErrors
 from clippool.protocol.placement.layout import reducers_of, replicas_for
 from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.reports import values
 from clippool.protocol.reports.values import Closed
-from clippool.scheduler.jobs.job import TaskJob
 from clippool.stopping import order
 from tests.seeded.costs import Costs
 from tests.seeded.faults import Faults

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import product
 
+from clippool.scheduler.messages import FIRST_TRIAL
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
@@ -22,7 +23,6 @@ from clippool.model.spec import key_of
 from clippool.model.submission import Submission
 from clippool.protocol.job.outcome import redone
 from clippool.protocol.reports.values import Closed
-from clippool.scheduler.messages import FIRST_TRIAL
 from clippool.stopping import order_of
 from clippool.wire.work import Draw, News, Order, Tell
 from tests.seeded.faults import Faults

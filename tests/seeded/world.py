@@ -9,8 +9,8 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
+from clippool.dispatch.cells import Cells
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
-from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.partitions import MAP_KEY, pack_map, unpack_map
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
@@ -167,7 +167,7 @@ class World:
         """Give a new reducer its scheduler. A kind of schedule may put another in its place."""
         reducer = process.reducer
         scheduled = ScheduledJobs(reducer)
-        scheduling = Scheduling(scheduled, "secret", reducer.ports.random)
+        scheduling = reducer.cells = Cells(reducer, scheduled)
         reducer.reading = JobReader(reducer, scheduled.fleet)  # in place of the routes
         routes = worker_routes(scheduling, reducer, Access(reducer))
         self.routes[reducer] = {route.pattern: route.handler for route in routes}

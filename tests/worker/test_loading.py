@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
+from clippool.scheduler.jobs.members import Member
 
 from clippool.model.preparing import FIRST_PATIENCE_S, Patience
-from clippool.scheduler.jobs.members import Member
 from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
 

@@ -1,9 +1,10 @@
 """Draws with long `uri`s must not make a message too large to send."""
 
-from clippool.model import limits
-from clippool.wire.work import Draw, WorkerInfo, encode
 from clippool.worker.attempt import Attempt
 from clippool.worker.uplink import MAX_DRAWS, Uplink
+
+from clippool.model import limits
+from clippool.wire.work import Draw, WorkerInfo, encode
 from tests.worker.test_machine import assignment
 
 

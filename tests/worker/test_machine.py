@@ -3,11 +3,11 @@
 import random
 
 import pytest
+from clippool.worker.machine import LINGER_S, PAUSE_S
 from msgspec import Raw
 
 from clippool.wire.work import Assignment, Mailbox, Order, Take, WorkerInfo
 from clippool.worker.commands import Stop
-from clippool.worker.machine import LINGER_S, PAUSE_S
 from tests.worker.virtual import LOST, Clock, VirtualWorker
 
 

@@ -4,13 +4,13 @@ import asyncio
 from unittest import mock
 
 import pytest
+from clippool.worker.agent import Worker
+from clippool.worker.attempt import Attempt
+from clippool.worker.uplink import Uplink
 
 from clippool.model.errors import Unavailable
 from clippool.wire.work import WorkerInfo, encode
-from clippool.worker.agent import Worker
-from clippool.worker.attempt import Attempt
 from clippool.worker.commands import Outcome
-from clippool.worker.uplink import Uplink
 from tests.worker.test_machine import assignment
 
 

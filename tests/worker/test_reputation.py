@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
+from clippool.scheduler.messages import FIRST_TRIAL
 
 import clippool
 from clippool.node.local import LocalCluster
-from clippool.scheduler.messages import FIRST_TRIAL
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 from tests.worker.test_faulty_tasks import write_task
 

@@ -3,13 +3,13 @@ import itertools
 from collections import defaultdict
 
 import pytest
+from clippool.worker.slots import ProcessRunner
 from msgspec import Raw
 
 from clippool.model.errors import Invalid
 from clippool.wire.work import Assignment, Record, encode
 from clippool.worker.commands import Freed, Progress, Start, Stop
 from clippool.worker.seeds import rollout_seeds
-from clippool.worker.slots import ProcessRunner
 
 pytestmark = pytest.mark.integration
 

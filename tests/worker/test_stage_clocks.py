@@ -1,6 +1,7 @@
 """A rollout's time limit stands still during its set-up, which has a limit of its own."""
 
 from clippool.worker.attempt import Attempt
+
 from clippool.worker.commands import Progress
 from tests.worker.test_machine import assignment
 

@@ -5,11 +5,11 @@ import os
 from contextlib import closing
 
 import pytest
+from clippool.scheduler.jobs.outbox import JobOutbox
 
 from clippool.client.transport.address import Access
 from clippool.client.transport.plain import PlainHttp
 from clippool.model.note import Note
-from clippool.scheduler.jobs.outbox import JobOutbox
 from clippool.wire.stream import Call
 from tests.worker.crew import REPOSITORY, Crew, wait_for
 

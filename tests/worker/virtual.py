@@ -5,8 +5,9 @@ import itertools
 import math
 from functools import partial
 
-from clippool.simulate.sleeping import SleepingRunner
 from clippool.worker.machine import Call, Share, WorkerMachine
+
+from clippool.simulate.sleeping import SleepingRunner
 
 LOST = object()  # the answer to a call that failed
 

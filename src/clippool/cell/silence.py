@@ -14,8 +14,8 @@ from clippool.cell.columns import Array, are_first, totals, where
 from clippool.cell.interface import GATE_SHIFT
 from clippool.cell.state import State
 from clippool.cell.tables import CLAIMED, LISTED, NO_SESSION, OPEN
+from clippool.cell.waves import RECENT_S, Death, Proven, Zones, in_waves
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.scheduler.workers.waves import RECENT_S, Death, Proven, Zones, in_waves
 from clippool.wire.fleet import Do
 from clippool.wire.work import MAX_BEAT_S
 

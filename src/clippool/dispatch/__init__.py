@@ -1,6 +1,5 @@
-"""The scheduler's I/O: it runs the state machines of `clippool.scheduler` inside a reducer process.
+"""The scheduler's I/O: it runs each task's scheduler inside one reducer process, that task's *leader*.
 
-Start at `scheduling.py`, where workers' calls arrive. `places.py` says which reducer runs each part of a
-scheduler, and `post.py` carries the messages between the parts. `loader.py` reads a job from its replicas,
-and `saving.py` writes its scores back.
+Workers' frames arrive at any reducer's `gate`, which passes them to the `leader`. `places` says which reducer
+that is, `led_jobs` keeps its jobs in step with their replicas, and `draw_store` saves its changes to them.
 """

@@ -15,17 +15,17 @@ from clippool.dispatch.leader import Leader
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.relayed import Answers
+from clippool.model.backlog import Backlog
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec
 from clippool.reducer.process import Reducer
-from clippool.scheduler.backlog import Backlog
-from clippool.wire.work import encode
 
 UPKEEP_S = 1.0
 RETIRE_AFTER_S = 60.0  # with no jobs and no frames
 RESTART_AFTER_S = 1.0  # a cell that has failed
 STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 1.0, 0.25
 
+encode = msgspec.json.Encoder().encode
 logger = logging.getLogger(__name__)
 
 
@@ -116,7 +116,7 @@ class Cells(Operators):
         try:
             message = relayed.decode(frame)
         except msgspec.DecodeError as error:
-            logger.warning("ignored the frames of %s, which may lack CLIPPOOL_CELLS=1: %s", sender, error)
+            logger.warning("ignored the frames of %s: %s", sender, error)
             return
         if isinstance(message, Answers):
             self.gate.on_answers(message)
@@ -124,10 +124,7 @@ class Cells(Operators):
             leader.hear(sender, message)
 
     async def on_ask(self, body: bytes) -> bytes:
-        try:
-            question, now = msgspec.msgpack.decode(body, type=_Question), self._port.now()
-        except msgspec.DecodeError:
-            raise Unavailable("the caller may lack CLIPPOOL_CELLS=1") from None
+        question, now = msgspec.msgpack.decode(body, type=_Question), self._port.now()
         if not question.task:
             here = [leader for task, leader in self.leaders.items() if task not in self._early]
             return encode([status for leader in here for status in leader.cell.statuses(now)])

@@ -5,23 +5,17 @@ raises `Conflict`, and one about a job that never was raises `NotFound`.
 """
 
 from collections.abc import Callable, Collection, Coroutine, Sequence
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 import msgspec
 
 from clippool.dispatch.places import Places
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
-from clippool.model.provenance import Source
-from clippool.model.report import Refusal
-from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec
 from clippool.model.views import RunningRollout
 from clippool.protocol.reports.values import Entry
 from clippool.record.doubts import Doubts
-from clippool.scheduler.jobs.saved import Saved
-
-T = TypeVar("T")
 
 
 class OpenJob(msgspec.Struct, frozen=True):
@@ -95,9 +89,6 @@ class SchedulingPort(Protocol):
     def soon(self, work: Callable[[], None]) -> None:
         """Run a slice of work, of a few milliseconds, once votes and closes have had their turn."""
 
-    async def in_turn(self, work: Callable[[], T]) -> T:
-        """As `soon`, but waits for its value or its error."""
-
     def live_reducers(self) -> Sequence[str]: ...
 
     def note_forgotten(self) -> None:
@@ -109,26 +100,8 @@ class SchedulingPort(Protocol):
     async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
         """Call another reducer's `on_ask`. Raises `Unavailable` as soon as that reducer is taken for dead."""
 
-    async def look_up(self, job: str) -> OpenJob:
-        """For a job that a worker speaks of, before `on_job` has named it."""
-
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         """Of a closed job too."""
-
-    async def so_far(self, job: str) -> Saved: ...
-
-    async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
-        """Save assigned reports of one job, each with its source.
-
-        Rows are packed in version 2, with all of the job's metrics. `unavailable` is raised, never returned,
-        and only once the other reports are settled.
-        """
-
-    async def save_rollouts(self, rollouts: Sequence[ReportedRollout]) -> list[Refusal]:
-        """Save single rollouts of any jobs that take them. Each is on a quorum, unless it is refused.
-
-        One job's trouble holds up no other, so `unavailable` may be returned. Send those rollouts again.
-        """
 
     async def note(self, job: str, note: Note) -> None:
         """Returns once they are durable, so that any later result has them."""
@@ -136,7 +109,7 @@ class SchedulingPort(Protocol):
     async def redo(self, job: str, workers: Sequence[str], request: str, shards: Sequence[int] = ()) -> None:
         """Void the reports of these workers and shards. A repeat of `request` changes nothing.
 
-        The workers do not join `Saved.without`, since a verdict can be lifted.
+        The job does not keep those workers out, since a verdict can be lifted.
         """
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:

@@ -4,7 +4,6 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -12,34 +11,25 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.dispatch.places import Places
-from clippool.dispatch.port import FleetView, Listener, OpenJob, T
-from clippool.dispatch.so_far import so_far_of
+from clippool.dispatch.port import FleetView, Listener, OpenJob
 from clippool.dispatch.verdicts import Verdicts
 from clippool.ledger.limits import read_limits
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
-from clippool.model.provenance import LOST_BY_FORMAT, Source, fitted, without_losers
 from clippool.model.ranges import ranges_of
-from clippool.model.report import Refusal, packed
-from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import Spec, key_of
-from clippool.protocol.job.outcome import redone
-from clippool.protocol.messages import Letters, Reconcile
+from clippool.protocol.messages import Letters
 from clippool.protocol.reports import values
-from clippool.protocol.reports.values import Closed, Decision, Entry, Search
-from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
-from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, format_of, owner_of
+from clippool.protocol.reports.values import Decision, Entry, Search
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
+from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
-from clippool.scheduler.jobs.saved import Saved
-from clippool.scheduler.messages import KEEPS_JOBS_S, LEASE_S
 
 STORE_PREFIX = "scheduling/"
 MAX_ANNOUNCED_JOBS = 200  # in one call, which also ends once its specs fill a slice
 LISTINGS_AT_ONCE = 32
-MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
-PATIENCE_LAGS = 10  # a silent reducer keeps its jobs for longer, by so many times its event loop's lag
 LEADS_SILENT_S, MAX_LEADS_SILENT_S = 1.0, 5.0  # a silent reducer keeps its cells so long
 LEADS_LAGS = 4
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
@@ -63,9 +53,7 @@ class _Audience:
 
 
 class ScheduledJobs:
-    def __init__(
-        self, reducer: Reducer, knows_token: Callable[[str], bool] = lambda _: True, *, in_cells: bool = False
-    ) -> None:
+    def __init__(self, reducer: Reducer, knows_token: Callable[[str], bool] = lambda _: True) -> None:
         self.knows_token = knows_token
         self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
         self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
@@ -73,7 +61,7 @@ class ScheduledJobs:
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
         self._heard: list[str] = []
-        self.places = Places([], None, self.now(), in_cells)
+        self.places = Places([], self.now())
         self.note_forgotten()
 
     async def fleet(self, job_id: str, spec: Spec, shard: int | None) -> FleetView:
@@ -110,12 +98,12 @@ class ScheduledJobs:
         )
         self._heard = [] if is_cut_off else heard
         candidates = [] if is_cut_off else self._reached_by_most(heard)
-        before, self.places = self.places, self.places.after(candidates, partition_map, self.now())
+        before, self.places = self.places, self.places.after(candidates, self.now())
         if self.places is not before:
             for name in sorted(self._audiences.keys() - set(candidates)):
                 del self._audiences[name]
             for key, (task, _) in self._task_of.items():
-                if before.host_of(task, key) != self.places.host_of(task, key):
+                if before.owner_of(task) != self.places.owner_of(task):
                     self._queue(key)
             self._listener.on_moved()
         for name, audience in self._audiences.items():
@@ -127,13 +115,8 @@ class ScheduledJobs:
         peers = self._peers
         if not (name in peers.heartbeats and peers.heartbeats[name].run_id):
             return False
-        if self.places.in_cells:  # one whose connection has closed is replaced at once
-            patience_s = min(LEADS_SILENT_S + LEADS_LAGS * peers.lag_s(name), MAX_LEADS_SILENT_S)
-            return peers.is_live(name) or (
-                name in self.places.reducers and peers.may_be_stalled(name, patience_s)
-            )
-        patience_s = min(KEEPS_JOBS_S + PATIENCE_LAGS * peers.lag_s(name), LEASE_S)
-        return not peers.is_lost(name) or (
+        patience_s = min(LEADS_SILENT_S + LEADS_LAGS * peers.lag_s(name), MAX_LEADS_SILENT_S)
+        return peers.is_live(name) or (
             name in self.places.reducers and peers.may_be_stalled(name, patience_s)
         )
 
@@ -161,7 +144,7 @@ class ScheduledJobs:
 
     def _queue(self, key: int) -> str | None:
         task, job_id = self._task_of[key]
-        if name := self.places.host_of(task, key):
+        if name := self.places.owner_of(task):
             self._audiences[name].unheard[key] = job_id
         return name
 
@@ -190,7 +173,7 @@ class ScheduledJobs:
                     self._task_of.pop(key, None)
             if audience.term not in (b"", term):
                 for key, (task, _) in self._task_of.items():
-                    if self.places.host_of(task, key) == name:
+                    if self.places.owner_of(task) == name:
                         self._queue(key)
             audience.term, audience.confirmed_at = term, self.now()
             if not audience.unheard:
@@ -230,88 +213,16 @@ class ScheduledJobs:
     def soon(self, work: Callable[[], None]) -> None:
         self._reducer.ports.background.soon(work)
 
-    async def in_turn(self, work: Callable[[], T]) -> T:
-        return await self._reducer.ports.background.call(work)
-
     def send(self, reducer: str, frame: bytes) -> None:
         self._peers.tell(reducer, Letters(frame))
 
     async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
         return await self._peers.call_extension(reducer, "scheduling", body, timeout_s)
 
-    async def look_up(self, job: str) -> OpenJob:
-        found = await self._open_entry(job)
-        if isinstance(answer := await self._jobs.look(key_of(job), "count"), Closed):
-            raise Conflict(f"job {job} is closed")
-        return _open_job(found, len(redone(answer[0].redos)))
-
-    async def _open_entry(self, job: str) -> Entry:
-        """A deleted job is open again if only an old disk is left of it, until its replicas cancel it."""
-        found = await self._jobs.find_even_deleted(job)
-        if isinstance(found, Closed) or self._jobs.amendments.is_deleted(key_of(job), found):
-            raise Conflict(f"job {job} is closed")
-        return found
-
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         return (found := await self._jobs.find_even_deleted(job)).spec, owner_of(found)
 
-    async def so_far(self, job: str) -> Saved:
-        """The shards whose reports are sure to count, so that their workers can be let go.
-
-        One on a single disk may yet be lost. One that a replica copied from another after it had sealed may
-        be left out of the result.
-        """
-        key, entry = key_of(job), await self._open_entry(job)
-        for tries_left in reversed(range(MAX_READS)):
-            if isinstance(found := await self._jobs.look(key, "reports"), Closed):
-                raise Conflict(f"job {job} is closed")
-            answer = found
-            if any(one.is_sealed for one in answer):
-                raise Unavailable(f"job {job} is being closed or redone")
-            if not tries_left or len({one.seen.rstrip(b"\0") for one in answer}) == 1:
-                break
-            for name in self._reducer.maps.current.placement_of(key).reducers:
-                self._peers.tell(name, Reconcile([key]))
-            await asyncio.sleep(TICK_S)
-        work = partial(so_far_of, entry, answer)
-        is_large = any(one.reports and one.reports.size_bytes > MAX_INLINE_FOLD_BYTES for one in answer)
-        return await self._reducer.ports.offload(work) if is_large else work()
-
-    async def save(self, job: str, sources: Sequence[Source], rows: bytes) -> list[Refusal]:
-        metrics = (spec := (found := await self._jobs.find_even_deleted(job)).spec).metric_names
-        if format_of(found) < LOST_BY_FORMAT:
-            sources = list(map(without_losers, sources))
-        size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(sources)
-        settled = asyncio.Event()
-
-        def done(index: int, refusals: list[Refusal], _conflicting: list[int]) -> None:
-            nonlocal left
-            refused.extend(replace(refusal, index=index) for refusal in refusals)
-            if not (left := left - 1):
-                settled.set()
-
-        for at, source in enumerate(sources):
-            self._reducer.ingest.submit(
-                fitted(source, spec.shards),
-                rows[at * size : (at + 1) * size],
-                metrics,
-                partial(done, at),
-                True,
-            )
-        if sources:
-            await settled.wait()
-        for refusal in refused:
-            if refusal.code == "unavailable":
-                raise Unavailable(refusal.detail)
-        return sorted(refused, key=lambda refusal: refusal.index)
-
-    async def save_rollouts(self, rollouts: Sequence[ReportedRollout]) -> list[Refusal]:
-        return (await self._reducer.rollouts.save(rollouts, assigned=True)).refused
-
     async def note(self, job: str, note: Note) -> None:
-        found = await self._jobs.find_even_deleted(job)
-        if isinstance(found, Entry) and found.stored.format < 3:  # older nodes would drop the counts
-            note = replace(note, rollouts_run={})
         if await self._jobs.note(key_of(job), note, note.generation):
             raise Conflict(f"job {job} is closed")
 

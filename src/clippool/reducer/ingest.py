@@ -47,7 +47,7 @@ NEEDS_UPGRADE = "a report with lost draws or other workers needs every node to b
 
 logger = logging.getLogger(__name__)
 
-Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
+Kind = tuple[str, ...]  # the reports' metrics
 Lane = tuple[tuple[str, ...], bool, bool]  # the same, and whether they are single rollouts
 
 
@@ -241,11 +241,11 @@ class Ingest:
     ) -> list[Receipt]:
         """One request's reports. Very many kinds go some at a time, with their stamps set on arrival."""
         if len(kinds) <= 1:
-            return [await self.save(worker, rows, *kind, team) for kind, rows in kinds.items()]
+            return [await self.save(worker, rows, kind, False, team) for kind, rows in kinds.items()]
         self.check_room()
         stamp = self._take_stamps(len(kinds) * MAX_PARTS) if len(kinds) > MAX_KINDS else 0
         saving = (
-            self.save(worker, rows, *kind, team, has_room=True, stamp=stamp and stamp + at * MAX_PARTS)
+            self.save(worker, rows, kind, False, team, has_room=True, stamp=stamp and stamp + at * MAX_PARTS)
             for at, (kind, rows) in enumerate(kinds.items())
         )
         receipts = await asyncio.gather(*islice(saving, MAX_KINDS))

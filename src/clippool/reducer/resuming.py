@@ -14,7 +14,7 @@ from clippool.protocol.consensus.taking_over import losses_left_out
 from clippool.protocol.job.redo_history import after_redos
 from clippool.protocol.reports.drawn_cells import as_resumed
 from clippool.protocol.reports.values import Closed, Losses, Reports
-from clippool.scheduler.jobs import checkpoints
+from clippool.reducer import stored_checkpoints as checkpoints
 
 SINCE_ALL = limits.MAX_GENERATION + 1  # as the generation of a redo
 

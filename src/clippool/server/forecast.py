@@ -5,12 +5,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.backlog import Backlog
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
 from clippool.model.views import Outlook, duration
 from clippool.protocol.reports.singles import cells_in
 from clippool.protocol.reports.values import Reports
-from clippool.scheduler.backlog import Backlog
 from clippool.stopping import looks_of, order_of
 
 RECENT_SHARE, MIN_RECENT = 0.5, 20  # of a group's reports, which give its pace

@@ -2,10 +2,9 @@
 
 import hashlib
 
-from clippool.dispatch.places import SPLIT_FORMAT
 from clippool.ledger.limits import change_limit, read_limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import NotFound, TooLarge, Unavailable
+from clippool.model.errors import NotFound, TooLarge
 from clippool.model.named_limits import MAX_LIMITS, Limit, LimitChoice, Limits
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
@@ -18,8 +17,6 @@ def routes(reducer: Reducer) -> list[Route]:
         return {name: size for name, size in (await read_limits(ports.store)).items() if size is not None}
 
     async def change(request: Request, name: str, size: int | None) -> Response:
-        if reducer.maps.current.known_format < SPLIT_FORMAT:
-            raise Unavailable("limits need every node to be upgraded", 10)
         call = ascii((size, request.nonce or ports.random.getrandbits(128))).encode()
         nonce, at_ms = hashlib.sha256(call).hexdigest()[:16], ports.clock.wall_ns() // 10**6
         await change_limit(ports.store, name, size, at_ms, nonce, request.presence)

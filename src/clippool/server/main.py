@@ -23,7 +23,6 @@ from clippool import __version__
 from clippool.dispatch.cells import Cells
 from clippool.dispatch.record import Record
 from clippool.dispatch.scheduled_jobs import ScheduledJobs
-from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
@@ -35,7 +34,6 @@ from clippool.model.cluster import (
     Node,
     ReducerSettings,
 )
-from clippool.model.switches import uses_cells
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.maps import OtherLife, WrittenOff
@@ -122,18 +120,16 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
     logger.warning(context["message"], exc_info=error)
 
 
-def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, FleetPort | None]:
+def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, FleetPort]:
     router = Router(auth := Auth(settings.tokens, secret=settings.secret))
-    scheduled, access = ScheduledJobs(reducer, auth.knows, in_cells=uses_cells()), Access(reducer)
-    scheduling = Cells(reducer, scheduled) if uses_cells() else Scheduling(scheduled, settings.secret)
-    router.add(
-        [*reports.routes(reducer, settings.secret), *rollouts.routes(reducer), *packed.routes(reducer)]
-    )
+    scheduled, access = ScheduledJobs(reducer, auth.knows), Access(reducer)
+    scheduling = Cells(reducer, scheduled)
+    router.add([*reports.routes(reducer), *rollouts.routes(reducer), *packed.routes(reducer)])
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet, scheduling.backlog), access))
     router.add(job_tokens.routes(reducer, settings.secret))
     router.add([*map(access.guard, amending.routes(reducer)), *quotas.routes(reducer)])
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
-    fleet = FleetPort(scheduling.gate, router) if isinstance(scheduling, Cells) else None
+    fleet = FleetPort(scheduling.gate, router)
     router.add([*workers.routes(scheduling, reducer, access), *tunnels.routes(reducer, fleet)])
     Record(reducer, scheduled.scheduler_of, router.auth.is_team)
     router.add(

@@ -43,7 +43,6 @@ from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
 from clippool.server.rollouts import RolloutBatch, RolloutRequest
 from clippool.server.routing import Problem, Request, Response, Route, Router
-from clippool.wire.work import Mailbox, Order, Take, Taken, Tell, WorkerInfo
 
 Json = dict[str, Any]
 
@@ -175,15 +174,6 @@ OPERATIONS = {
     ),
     "POST /v1/records": Operation(
         "saveRecords", "For the SDK: save packed reports", {200: "application/msgpack"}, "application/msgpack"
-    ),
-    "POST /v1/work/take": Operation(
-        "takeShard", "For `clippool worker`: wait briefly for a shard", {200: Taken}, Take
-    ),
-    "POST /v1/work/tell": Operation(
-        "tellProgress", "For `clippool worker`: say how its attempts stand", {200: list[Order]}, Tell
-    ),
-    "POST /v1/work/mates": Operation(
-        "findMates", "For `clippool worker`: find others to hold its parity", {200: list[Mailbox]}, WorkerInfo
     ),
     "POST /v1/fleet": Operation(
         "carryFrames",

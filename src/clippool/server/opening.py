@@ -47,7 +47,7 @@ class ClientPort:
     http: Callable[[], asyncio.Protocol]
     poller: Poller
     tls: ssl.SSLContext | None
-    fleet: FleetPort | None = None  # if this cluster schedules in cells
+    fleet: FleetPort | None = None
     room: Room = field(default_factory=Room)
     _logged_at: float = -math.inf
 

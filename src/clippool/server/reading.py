@@ -9,6 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from clippool.dispatch.port import FleetView
+from clippool.model.backlog import Backlog
 from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
@@ -33,7 +34,6 @@ from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import failed_in, reports_in
 from clippool.reducer.process import Reducer
-from clippool.scheduler.backlog import Backlog
 from clippool.server import explaining
 from clippool.server.forecast import Moment, forecast
 from clippool.server.look_times import Cursor, LookTimes, guess_longest_s

@@ -21,8 +21,6 @@ from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
-from clippool.scheduler.messages import FIRST_TRIAL
-from clippool.scheduler.tickets import is_genuine
 from clippool.server import screening
 from clippool.server.auth import REPORTERS
 from clippool.server.offload import work_on
@@ -31,8 +29,8 @@ from clippool.server.routing import Problem, Request, Response, Route
 from clippool.wire.stream import Records, Saved
 
 R = TypeVar("R")
-# Packed reports, by the names of their metrics and whether they have a good ticket; then by index.
-Alike = dict[tuple[tuple[str, ...], bool], dict[int, bytes]]
+# Packed reports, by the names of their metrics, and then by index.
+Alike = dict[tuple[str, ...], dict[int, bytes]]
 
 
 class Values(msgspec.Struct, gc=False, forbid_unknown_fields=True):
@@ -64,7 +62,6 @@ class Report(msgspec.Struct, gc=False, kw_only=True, forbid_unknown_fields=True)
     generation: Annotated[int, Meta(ge=0, le=limits.MAX_GENERATION)] = 0
     metrics: Annotated[dict[Name, Values], Meta(min_length=1, max_length=limits.MAX_METRICS)] | None = None
     sample: Annotated[int, Meta(ge=0)] | Annotated[str, Meta(max_length=1000)] = 0
-    ticket: str | None = None
     lost: tuple[LostDrawRequest, ...] | None = None
     seconds: float | Numbers | None = None
     scores: Numbers | dict[Name, Numbers] | None = None
@@ -170,7 +167,7 @@ def _provenance(report: Report, worker: str, names: tuple[str, ...]) -> Provenan
 
 
 def _pack_plain(reports: list[Any]) -> bytes | None:
-    """A fast path for the usual batch: one unnamed metric, no ticket or provenance, and nothing invalid."""
+    """A fast path for the usual batch: one unnamed metric, no provenance, and nothing invalid."""
     pack, inf = packed(1).pack, math.inf
     try:
         rows = [
@@ -180,14 +177,13 @@ def _pack_plain(reports: list[Any]) -> bytes | None:
             )
             for one in reports
             if one.metrics is one.lost is one.seconds is one.scores is one.others is one.worker is None
-            and not one.ticket
         ]  # fmt: skip
     except (AttributeError, struct.error):
         return None
     return b"".join(rows) if len(rows) == len(reports) else None
 
 
-def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike, dict[int, Provenance]]:
+def _sorted_out(batch: Batch[Any]) -> tuple[list[Refusal], Alike, dict[int, Provenance]]:
     """The invalid reports, the others, and by index the provenance of those that have one."""
     provenances: dict[int, Provenance] = {}
     refused: list[Refusal] = []
@@ -197,19 +193,14 @@ def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike, d
             if isinstance(report, str):
                 raise Invalid(report)
             names, values = _columns(report)
-            if provenance := _provenance(report, worker := report.worker or batch.worker, names):
+            if provenance := _provenance(report, report.worker or batch.worker, names):
                 provenances[index] = provenance
         except Invalid as error:
             refused.append(Refusal(index, "invalid", str(error)))
             continue
         key, shard, attempt = key_of(report.job), report.shard, report.attempt
-        assigned = bool(
-            report.ticket
-            and attempt < FIRST_TRIAL
-            and is_genuine(secret, report.ticket, key, shard, attempt, worker, report.generation)
-        )
         sample = key_of(report.sample) if isinstance(report.sample, str) else report.sample
-        alike[names, assigned][index] = packed(len(names) or 1).pack(
+        alike[names][index] = packed(len(names) or 1).pack(
             key, shard, attempt, report.generation, report.unscored, sample, *values
         )
     return refused, alike, provenances
@@ -247,7 +238,7 @@ def submit_plain(reducer: Reducer, body: bytes, caller: Caller, respond: Callabl
     return bool(rows)
 
 
-def routes(reducer: Reducer, secret: str) -> list[Route]:
+def routes(reducer: Reducer) -> list[Route]:
     ingest, lobby = reducer.ingest, reducer.lobby
 
     async def save(request: Request) -> Response:
@@ -259,21 +250,21 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         if plain and screening.passes(reducer.jobs, request.caller, plain):
             await lobby.confirm(request.presence, [((), plain)])
             return answer_with(await ingest.save(source, plain, (), team=team))
-        refused, alike, provenances = await work_on(request.body, partial(_sorted_out, batch, secret))
+        refused, alike, provenances = await work_on(request.body, partial(_sorted_out, batch))
         kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
-        await lobby.confirm(request.presence, ((metrics, rows) for (metrics, _), rows in kinds.items()))
+        await lobby.confirm(request.presence, kinds.items())
         outcomes: list[Receipt | Saved] = []
         if not (needs_checks := bool(provenances) or request.caller.is_screened):
             outcomes += await ingest.save_kinds(source, kinds, team, request.presence)
-        for (metrics, assigned), rows in kinds.items() if needs_checks else ():
+        for metrics, rows in kinds.items() if needs_checks else ():
             request.presence.check()
-            told = [provenances.get(index) or Provenance(batch.worker) for index in alike[metrics, assigned]]
+            told = [provenances.get(index) or Provenance(batch.worker) for index in alike[metrics]]
             outcomes.append(
                 await save_recounted(
                     reducer,
                     Records(0, told if provenances else batch.worker, rows, metrics),
                     request.caller,
-                    assigned,
+                    False,
                 )
             )
         conflicting: list[int] = []

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from clippool.model.errors import Invalid, Malformed, Overloaded, Unavailable
+from clippool.model.errors import Malformed, Overloaded, Unavailable
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
 from clippool.server.fleet import FleetConnection, FleetPort
@@ -140,11 +140,5 @@ def _answer(piece: Piece) -> Response:
     return Response(_encode(piece), content_type="application/msgpack")
 
 
-async def _refuse(_request: Request) -> Response:
-    raise Invalid(
-        "this cluster does not schedule in cells: set CLIPPOOL_CELLS=1 on its nodes, or on no worker"
-    )
-
-
-def routes(reducer: Reducer, port: FleetPort | None) -> list[Route]:
-    return [Route("POST", PATH, "report", Tunnels(reducer, port).serve if port else _refuse)]
+def routes(reducer: Reducer, port: FleetPort) -> list[Route]:
+    return [Route("POST", PATH, "report", Tunnels(reducer, port).serve)]

@@ -58,21 +58,6 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     token_id: str = ""  # tells the token from others that have had its name
 
 
-class Take(Struct, gc=False):
-    """Wait for a shard for one free slot. `number` is as in a `Tell`."""
-
-    worker: WorkerInfo
-    number: Serial = 0
-    takes_questions: bool = False  # the answer may be a list of orders with `asks`, in place of a shard
-
-
-class AttemptRef(Struct, frozen=True, gc=False):
-    job: Name
-    shard: Count
-    attempt: Count
-    ticket: Name
-
-
 class Assignment(Struct, omit_defaults=True, gc=False):
     """One attempt: the rollouts of one shard from `first` up to `end`, to run in order on one slot.
 
@@ -186,66 +171,6 @@ class Fragment(Struct, frozen=True, gc=False):
     attempt: Count
     worker: Name
     piece: Annotated[bytes, Meta(max_length=32_768)]
-
-
-class Tell(Struct, omit_defaults=True, gc=False):
-    """A worker's heartbeat, with the status of its attempts.
-
-    With `wants`, it asks for that many shards and is answered at once. Without, it is answered once every
-    finished record in it is saved or refused.
-
-    A worker that has a `run_id` may count its requests for work from 1. A repeat of a `number` is then dealt
-    the same shards.
-    """
-
-    worker: WorkerInfo
-    news: Annotated[list[News], Meta(max_length=MAX_ITEMS)] = []
-    fragments: Annotated[list[Fragment], Meta(max_length=MAX_ITEMS)] = []
-    leaving: bool = False
-    wants: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] | None = None
-    number: Serial = 0
-    free: Count = 0  # its idle slots. One that still cleans up after a stopped attempt is not idle
-    round_trip_s: Seconds = 0  # of its last `Tell`, with the retries. Meanwhile it could send no other
-    clock_s: float = 0  # when it was sent, by a clock of the worker's own that never jumps
-    # Of the attempts in an order's `asks`, those that this process never had and will never start.
-    lacks: Annotated[list[AttemptRef], Meta(max_length=MAX_ITEMS)] = []
-
-
-class Order(Struct, omit_defaults=True, gc=False):
-    """Send this attempt's status again in `beat_s`, or stop it if that is None. With `start`, it is a new
-    attempt.
-
-    A finished attempt gets an order only while its record is not yet saved. After a redo, attempts'
-    numbers repeat, so an order for an attempt that was dealt since has its `ticket`.
-    """
-
-    job: str
-    shard: int
-    attempt: int
-    beat_s: float | None
-    start: Assignment | None = None
-    ticket: str | None = None
-    have: int = 0  # the scheduler has the draws before this rollout. It falls when the scheduler moves
-    end: int | None = None  # give up the rollouts from here on, except those that have started
-    lazy_s: float = 0  # as in an `Assignment`
-    confirm: bool = (
-        False  # with a stop: go on telling of the attempt, until it has cleaned up and is released
-    )
-    reach: int | None = None  # the rollouts before this one may start. A scheduler before 0.12 sets no limit
-    asks: tuple[AttemptRef, ...] = ()
-    is_late: bool = False  # the job's host is far slower than others, so tell of this job apart from theirs
-
-    @classmethod
-    def retell(cls, job: str, asks: tuple[AttemptRef, ...] = ()) -> "Order":
-        """Send the status of every attempt at this job now, and say which of `asks` never arrived."""
-        return cls(job, EVERY_SHARD, 0, 0, asks=asks)
-
-
-Taken = Assignment | list[Order] | None  # the answer to a `Take`
-
-
-def taken(orders: list[Order]) -> Taken:
-    return (orders[0].start or orders) if orders else None
 
 
 encode = msgspec.json.Encoder().encode

@@ -9,17 +9,13 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from clippool.client import AsyncClient
 from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid, Unavailable
-from clippool.model.switches import uses_cells
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
-from clippool.worker.agent import Worker
 from clippool.worker.names import claim_name
-from clippool.worker.parity_peers import ParityPeers, address_towards
-from clippool.worker.seated import agent as seated
-from clippool.worker.slots import ProcessRunner
+from clippool.worker.parity_peers import address_towards
+from clippool.worker.seated.agent import Worker
 
 MAX_PROCESSES = 512
 ROUTE_AGAIN_S = 1
@@ -56,29 +52,16 @@ async def serve(
             raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
     _allow_files(slots)
     words = f"worker {name!r} runs {' and '.join(tasks)} in {slots} slot{'s' * (slots > 1)}"
-    if uses_cells():
-        link = FleetLink(Access.of(None, None, None))
-        await _run(
-            seated.Worker(link, name, tasks, zone, processes, concurrency, version), lambda: None, words
-        )
-        return
-    peers = await ParityPeers.listen(await _own_address(), parity_port)
-    async with AsyncClient() as client:
-        runner = ProcessRunner(tasks, processes, concurrency)
-        await _run(Worker(client, name, tasks, zone, runner, peers, version), runner.kill, words)
+    link = FleetLink(Access.of(None, None, None))
+    await _run(Worker(link, name, tasks, zone, processes, concurrency, version), words)
 
 
-async def _run(worker: Worker | seated.Worker, kill: Callable[[], None], greeting: str) -> None:
+async def _run(worker: Worker, greeting: str) -> None:
     running = asyncio.create_task(worker.run())
-
-    def exit_now() -> None:
-        kill()
-        running.cancel()
-
     steps: list[tuple[Callable[[], object], str]] = [
         (worker.drain, "finishing what is running; signal again to hand it back"),
         (worker.abandon, "handing back what is running; signal again to drop unsaved scores"),
-        (exit_now, "exiting"),
+        (running.cancel, "exiting"),
     ]
 
     def on_signal() -> None:

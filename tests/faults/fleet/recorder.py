@@ -56,13 +56,13 @@ class Recorder:
     @property
     def leaders_node(self):
         """While all nodes are healthy."""
-        return node_of(Places(list(reducers_of(self.cluster.config.nodes)), None, 0).owner_of(TASK))
+        return node_of(Places(list(reducers_of(self.cluster.config.nodes)), 0).owner_of(TASK))
 
     # Workers
 
     def hire(self, team=None):
         self.record.workers[name := f"w{len(self.record.workers)}"] = Worker(team)
-        env = {"CLIPPOOL_CELLS": "1", "CLIPPOOL_TOKEN": self._tokens[team], "WORKER": name}
+        env = {"CLIPPOOL_TOKEN": self._tokens[team], "WORKER": name}
         with open(self._folder / f"{name}.log", "wb") as log:
             self._processes[name] = subprocess.Popen(
                 [*CLIPPOOL, "worker", "--task", TASK, "--name", name, "--concurrency", str(SLOTS)],

@@ -19,7 +19,7 @@ on_the_record = pytest.mark.xdist_group("fleet-record")
 
 @contextmanager
 def recording(folder, *variables):
-    prefix = ["env", "CLIPPOOL_CELLS=1", *variables]
+    prefix = ["env", *variables]
     with (
         LocalCluster(folder / "cluster", reducers=1, prefix=lambda _: prefix) as cluster,
         Recorder(cluster, folder) as recorder,

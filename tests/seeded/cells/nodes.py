@@ -16,7 +16,7 @@ class Steerable(ScheduledJobs):
     """A fault may tell it who leads, as a wrong view of its peers would."""
 
     def __init__(self, process):
-        super().__init__(process.reducer, in_cells=True)
+        super().__init__(process.reducer)
         self._world = process.world
 
     def _reached_by_most(self, heard):

@@ -21,10 +21,12 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence, Set
 from itertools import groupby, pairwise
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
-from clippool.scheduler.messages import Wave
+from clippool.model.provenance import Suspicion
 from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S
+
+Wave = Literal["preempted", Suspicion]  # the second if the workers' own draws may have caused it
 
 WAVE_WORKERS = 3  # a wave has at least so many. Pairs are waves too, if so many of them recur
 WAVE_S = 1.5 * MAX_BEAT_S  # to either side of its middle

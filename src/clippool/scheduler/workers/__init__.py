@@ -1,1 +1,0 @@
-"""What a task's matcher knows of each worker: its liveness, speed and standing across jobs."""
