@@ -6,7 +6,6 @@ from collections.abc import Coroutine, Iterable, Sequence
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
-from clippool.simulate.lab.timers import CoarseTimers
 from clippool.simulate.processes import receive
 from clippool.simulate.strain import BusyMeter, histogram, percentiles_in
 
@@ -29,7 +28,6 @@ class Clock:
 
     def __init__(self, start: float, hold: tuple[float, float]) -> None:
         self.start, self._hold = start, hold
-        self.timers = CoarseTimers()
         self._busy = BusyMeter()
         self._late_s: tuple[list[float], list[float]] = [0], [0]
         self._cpu_s = [0.0, 0.0]  # at each end of the hold

@@ -30,7 +30,7 @@ from clippool.simulate.meter import Meter
 from clippool.simulate.processes import Child
 from clippool.simulate.run import MAX_AUDITORS, START_DELAY_S, Placement, Tell, own_cluster
 
-PROCESSES = 16  # of workers or sandboxes, at scale 1
+PROCESSES = 8  # of workers or sandboxes, at scale 1
 PATIENCE, LEAST_PATIENCE_S = 2, 120  # teams wait for this many times the ideal run, and this much more
 LOOK_EVERY_S = 2
 DRAWS_PER_AUDITOR = 100_000
