@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 import clippool
-from clippool.model.provenance import RETRIED, Provenance, source_key, worker_of, workers_of
+from clippool.model.provenance import RETRIED, Provenance, source_key, workers_of
 from clippool.pooling.provenances import column_of
 from clippool.protocol.reports.reruns import have_failed
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry
@@ -14,13 +14,12 @@ from clippool.stopping import Rule, Scores
 from tests.seeded.story import require
 
 
-def check_receipt(reports, refused, asked_at, now, assigned=False):
+def check_receipt(reports, refused, asked_at, now):
     codes = {refusal.index: refusal.code for refusal in refused}
     for index, report in enumerate(reports):
         story, code = report.story, codes.get(index)
         is_counted = story.closed and report.shard in story.kept
-        is_wanted = report.is_valid and (assigned or not story.spec.task)
-        is_wanted = is_wanted and report.generation >= story.floor(report.shard, asked_at)
+        is_wanted = report.is_valid and report.generation >= story.floor(report.shard, asked_at)
         if code is None:
             require(story.entry and is_wanted, "wrong receipt", story, f"saved {report}")
             is_kept = is_counted or not story.closed or report.generation < story.floor(report.shard)
@@ -30,7 +29,6 @@ def check_receipt(reports, refused, asked_at, now, assigned=False):
             require(story.accepted_at >= asked_at, "lost job", story, "is unknown to a report")
         elif code != "unavailable":
             is_right = {
-                "not_assigned": story.spec.task and not assigned,
                 "closed": story.closed and is_wanted and not is_counted,
                 "void": report.generation < story.floor(report.shard),
                 "invalid": not report.is_valid,
@@ -113,19 +111,6 @@ def check_listing(stories, search, summaries, is_partial, asked_at):
         require(shown or not is_owed, "lost job", story, f"is not listed by {search}")
 
 
-def _was_dealt(story, shard, worker):
-    return bool(story) and ((shard, worker) in story.dealt or _was_dealt(story.forerunner, shard, worker))
-
-
-def _runner_of(story, shard, source):
-    """A record that stands in for another worker's lost draw names that worker first, and then its own."""
-    if isinstance(source, str) or not (source.lost and source.others):
-        return worker_of(source)
-    require(_was_dealt(story, shard, source.worker), "wrong report", story, f"{source} names a stranger")
-    (runner,) = source.others
-    return runner
-
-
 def check_counted(story, reports):
     rows, result = reports.array, story.closed.job.result
     require(rows["shard"].tolist() == sorted(story.kept), "double count", story, rows["shard"])
@@ -136,8 +121,7 @@ def check_counted(story, reports):
         values = tuple(map(tuple, row["values"].tolist()))
         facts = shard, int(row["attempt"]) % CONFLICTING, int(row["generation"]), int(row["unscored"])
         counted[shard] = found = (*facts, values, source)
-        as_sent = (*facts, values, _runner_of(story, shard, source)) if story.spec.task else found
-        require(as_sent in sent, "wrong report", story, f"counts {found}, which was not sent")
+        require(found in sent, "wrong report", story, f"counts {found}, which was not sent")
         require(row["generation"] >= story.floor(shard), "void report counts", story, found)
     _check_choice(story, counted)
     _check_redone_workers(story, counted)
@@ -158,13 +142,12 @@ def check_counted(story, reports):
 def _provenance_by_shard(story, counted):
     """What the estimator must have been told. A rerun is a stand-in, unless its team said what it lost."""
     failed = set(have_failed(story.closed.failed, story.spec.shards).nonzero()[0].tolist())
-    if not story.spec.task:
-        is_right = story.failed(surely=True) <= failed <= story.failed(surely=False)
-        require(is_right, "lost failure", story, f"has the failed shards {failed}")
+    is_right = story.failed(surely=True) <= failed <= story.failed(surely=False)
+    require(is_right, "lost failure", story, f"has the failed shards {failed}")
     told = {}
     for shard, attempt, *_, source in counted.values():
         told[shard] = own = Provenance(source) if isinstance(source, str) else source
-        if shard in failed if story.spec.task else (attempt or shard in failed) and own.lost is None:
+        if (attempt or shard in failed) and own.lost is None:
             told[shard] = replace(own, lost=(RETRIED, *(own.lost or ())))
     return told
 

@@ -1,6 +1,5 @@
 """Holds every decision that any replica learns, and what the replicas hold, against the promises."""
 
-import math
 from collections import Counter
 from functools import partial
 
@@ -37,7 +36,6 @@ class Oracle:
         self._world = world
         self._last_run = {}  # by reducer's name
         world.on_start = self._watch
-        world.on_deal = lambda key, shard, worker: self.stories[key].dealt.add((shard, worker))
 
     def add(self, job_id, submission, forerunner=None):
         story = self.stories[key_of(job_id)] = Story(job_id, submission, self._world.now, forerunner)
@@ -105,8 +103,6 @@ class Oracle:
         require(
             redo.request not in [one.request for one in story.redone], "wrong redo", story, "was repeated"
         )
-        if story.spec.task:  # its scheduler may ask too
-            story.redo_requests.setdefault(redo.request, ([], redo.workers, -math.inf))
         asked, workers, _ = story.redo_requests[redo.request]
         reports = story.candidates()
         theirs = {report.shard for report in reports if report.is_by(workers)}
@@ -130,7 +126,7 @@ class Oracle:
         suffices = min(len(counted) / spec.shards, *scored) >= spec.min_coverage * (len(wanted) / spec.shards)
         is_justified = {
             "all_shards": suffices and len(counted) == spec.shards,
-            "map_ended": suffices and (len(story.redone) in story.close_named or spec.task),
+            "map_ended": suffices and len(story.redone) in story.close_named,
             "inferred": suffices and (spec.close == "auto"),
             "cancelled": "cancel" in story.asked,
             "deadline": True,
@@ -139,12 +135,7 @@ class Oracle:
         require(is_justified[cause], "wrong status", story, f"closed by {cause}")
         is_early = cause == "deadline" and now < story.accepted_at + spec.deadline_s
         require(not is_early, "early deadline", story, f"after {now - story.accepted_at:.3f} s")
-        if (
-            cause == "map_ended"
-            and not spec.task
-            and story.expect is not None
-            and now < story.asked["close"] + EXPECT_S
-        ):
+        if cause == "map_ended" and story.expect is not None and now < story.asked["close"] + EXPECT_S:
             has_all = (
                 len(counted) >= story.expect
                 if isinstance(story.expect, int)

@@ -8,10 +8,6 @@ from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
-from clippool.scheduler import host
-from clippool.scheduler.jobs.job import TaskJob
-from clippool.scheduler.messages import FIRST_TRIAL
-from clippool.scheduler.workers import fleet
 from msgspec.structs import replace
 
 from clippool.model.provenance import worker_of
@@ -246,29 +242,6 @@ def closes_in_any_generation(real, replica, request, now):
 @planted(State, "keep_late", "lost late report|lost saved report")
 def drops_late_reports(real, state, late):
     pass
-
-
-BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, fleet, "LEASE_S", math.inf), "stuck")
-
-
-@contextmanager
-def counts_a_trial():
-    """Workers are told that each rerun is a trial, and yet it is heard as a rerun."""
-    assignment, hear = TaskJob.assignment, host.hear
-
-    def as_trial(job, dealt, *rest):
-        is_rerun = 0 < dealt.attempt < 100
-        return assignment(job, dealt._replace(attempt=dealt.attempt + FIRST_TRIAL * is_rerun), *rest)
-
-    def as_rerun(job, worker, news, *rest):
-        is_rerun = 0 < news.attempt - FIRST_TRIAL < 100
-        return hear(job, worker, replace(news, attempt=news.attempt - FIRST_TRIAL * is_rerun), *rest)
-
-    with patch.object(TaskJob, "assignment", as_trial), patch.object(host, "hear", as_rerun):
-        yield
-
-
-BUGS["counts_a_trial"] = Bug(counts_a_trial, "wrong report.*was not sent")
 
 
 @planted(process, "replay", "sound disk distrusted")

@@ -6,8 +6,6 @@ import logging
 import warnings
 from unittest.mock import patch
 
-from clippool.scheduler.jobs.job import TaskJob
-
 from clippool.model.errors import ClippoolError
 from clippool.protocol.job.job_errors import JobErrors
 from clippool.protocol.placement.layout import reducers_of, replicas_for
@@ -39,17 +37,6 @@ def _raise_job_error(_job_errors, step, error, _now):
     raise Violation(f"a job's {step} raised {error!r}") from error
 
 
-def _telling_of_deals(world):
-    """An assignment may never reach its worker, which a scheduler cannot always know."""
-    assignment = TaskJob.assignment
-
-    def told(job, dealt, worker, secret):
-        world.on_deal(job.key, dealt.shard, worker)
-        return assignment(job, dealt, worker, secret)
-
-    return patch.object(TaskJob, "assignment", told)
-
-
 def run_schedule(seed, on_trace=None, goals=False, kind=None):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
     world = World(seed, on_trace)
@@ -62,7 +49,6 @@ def run_schedule(seed, on_trace=None, goals=False, kind=None):
             patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
             patch.object(order, "FIRST_LOOK", TINY_LOOK),
             patch.object(JobErrors, "add", _raise_job_error),
-            _telling_of_deals(world),
             world.costs.charged(world),
         ):
             world.scheduler.run(world.loop.create_task((kind or Schedule)(world, goals).run()), MAX_STEPS)
@@ -86,7 +72,6 @@ class Schedule:
         teams = world.spawn(self._teams.run(length_s))
         await self._faults.run(length_s)
         world.trace("CALM")
-        self._teams.fleet.mishaps = 0
         await self._recover()
         await teams
         await self._finish_jobs()
@@ -172,8 +157,6 @@ class Schedule:
         due = []
         for story in self._oracle.open_stories():
             spec, owed = story.spec, story.owed()
-            if inferred and spec.task:
-                owed = {shard for shard in range(spec.shards) if story.mishaps[shard] < spec.max_attempts}
             metrics = len(spec.metric_names)
             short = {
                 one.shard
@@ -182,9 +165,7 @@ class Schedule:
                 or any(n < (spec.rollouts_per_shard or 0) for *_, n in one.values)
             }
             is_covered = len(owed - short) >= spec.min_shards
-            infers = inferred and (
-                spec.task or (spec.close == "auto" and not (spec.from_job or story.redone))
-            )
+            infers = inferred and spec.close == "auto" and not (spec.from_job or story.redone)
             has_ended = story.close_confirmed_in == len(story.redone) or infers or len(owed) == spec.shards
             is_late = story.accepted_at + spec.deadline_s < self._world.now
             has_met_goal = (

@@ -1,4 +1,4 @@
-"""Schedules in which teams and schedulers save single rollouts, with redos, goals and `from_job`.
+"""Schedules in which teams save single rollouts, with redos, goals and `from_job`.
 
 A *place* is a (shard, rollout).
 """
@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import product
 
-from clippool.scheduler.messages import FIRST_TRIAL
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
@@ -24,16 +23,13 @@ from clippool.model.submission import Submission
 from clippool.protocol.job.outcome import redone
 from clippool.protocol.reports.values import Closed
 from clippool.stopping import order_of
-from clippool.wire.work import Draw, News, Order, Tell
 from tests.seeded.faults import Faults
-from tests.seeded.fleet import TASK, Fleet
 from tests.seeded.oracle import Oracle
 from tests.seeded.schedule import TINY_LOOK, Schedule
 from tests.seeded.story import Story, require
 from tests.seeded.teams import ANY_WIDTH, METRICS, NEVER_S, WORKERS, Teams
 
 WHOLE = "whole"  # the worker of every whole report
-TELL = "/v1/work/tell"
 
 
 def place_of(one):
@@ -46,7 +42,6 @@ class SinglesStory(Story):
 
     voided: list = field(default_factory=list)  # by generation, from 1: (places, shards, when)
     sent_whole: set = field(default_factory=set)  # shards
-    trials: set = field(default_factory=set)  # their scores, which no other draw has
 
     @property
     def places(self):
@@ -100,19 +95,17 @@ class SinglesOracle(Oracle):
         rollouts = process.reducer.rollouts
         rollouts.save = partial(self._checked, rollouts.save)
 
-    async def _checked(self, save, batch, assigned=False):
-        """Both teams and schedulers save through this."""
+    async def _checked(self, save, batch):
         asked_at, stories = self._world.now, [self.stories[key_of(one.job)] for one in batch]
         for story, one in zip(stories, batch, strict=True):
             scores = one.scores or (None,) * (len(story.spec.metric_names) or 1)
-            require(scores not in story.trials, "trial counts", story, one)
             story.sent[place_of(one)].append(replace(one, scores=scores))
-        receipt = await save(batch, assigned=assigned)
+        receipt = await save(batch)
         codes = {one.index: one.code for one in receipt.refused}
         self._world.trace(f"confirmed: {batch}, but for {codes}")
         for index, (story, one) in enumerate(zip(stories, batch, strict=True)):
             code = codes.get(index, "saved")
-            self._world.counts[f"rollouts {code}{', from a scheduler' * assigned}"] += 1
+            self._world.counts[f"rollouts {code}"] += 1
             is_true = {
                 "saved": story.entry and not story.is_void(one, before=asked_at),
                 "closed": story.closed,
@@ -146,8 +139,6 @@ class SinglesOracle(Oracle):
             return super()._on_redo(story, redo)
         self._world.trace(f"DECIDED {story.id}: {redo}")
         (made,), size = redone([redo]), story.spec.most_rollouts
-        if story.spec.task:  # its scheduler may ask too
-            story.redo_requests.setdefault(redo.request, (made.shards, redo.without, -math.inf))
         asked, workers, asked_at = story.redo_requests[redo.request]
         singly = {divmod(number, size) for number in made.rollouts}
         may_go = {*asked, *(story.maybe_whole() if WHOLE in workers else ())}
@@ -175,7 +166,7 @@ class SinglesOracle(Oracle):
         )
         is_justified = {
             "all_shards": suffices and not result.partial,
-            "map_ended": suffices and ("close" in story.asked or spec.task),
+            "map_ended": suffices and "close" in story.asked,
             "inferred": suffices and spec.close == "auto",
             "cancelled": "cancel" in story.asked,
             "deadline": self._world.now >= story.accepted_at + spec.deadline_s,
@@ -237,47 +228,7 @@ def check_closed(story, listed, reports):
         require(found == (summary and summary.values), "wrong fold", story, shard)
 
 
-class DrawingFleet(Fleet):
-    """Its workers run a rollout function, and tell of each draw as it ends."""
-
-    def _call(self, route, message, kind):
-        message.worker = replace(message.worker, form="rollout")
-        return super()._call(route, message, kind)
-
-    async def _attempt(self, info, given, shard_s):
-        story, random, began_at = self._oracle.stories[key_of(given.job)], self._random, self._world.now
-        news = News(
-            given.job, given.shard, given.attempt, given.ticket, "running", given.first, first=given.first
-        )
-        news.end = given.end or given.rollouts
-        while news.state == "running":
-            await asyncio.sleep(min(shard_s, 0.5))
-            if random.random() < self.mishaps / 2:
-                story.mishaps[given.shard] += 1
-                return
-            scores = tuple(random.random() for _ in given.metrics or [""])
-            news.draws.append(Draw(news.steps, 0.25, scores, random.choice(("", f"s3://{scores}"))))
-            if given.attempt >= FIRST_TRIAL:
-                story.trials.add(scores)
-            news.steps += 1
-            news.started, news.elapsed_s = min(news.steps + 1, news.end), self._world.now - began_at
-            news.state = "running" if news.steps < news.end else "finished"
-            while isinstance(
-                orders := await self._call(TELL, Tell(info, [news]), list[Order]), ClippoolError
-            ):
-                pass
-            for order in orders:
-                if (order.job, order.shard, order.attempt) == (given.job, given.shard, given.attempt):
-                    if order.beat_s is None:
-                        return
-                    news.end = news.end if order.end is None else max(order.end, news.started)
-
-
 class SinglesTeams(Teams):
-    def __init__(self, world, oracle, goals):
-        super().__init__(world, oracle, goals)
-        self.fleet, self._task_share = DrawingFleet(world, oracle), self._random.choice((0, 0.6))
-
     def _draw_job(self, job_id, length_s):
         random, stories = self._random, self._oracle.stories
         closed = [
@@ -296,8 +247,6 @@ class SinglesTeams(Teams):
         }
         has_metrics = old.spec.metrics if old else random.random() < 0.3
         spec |= {"metrics": METRICS} if has_metrics else {"value_range": [0, 1]}
-        if old.spec.task if old else is_planned and random.random() < self._task_share:
-            spec["task"] = TASK
         if random.random() < 0.4:
             spec["stop"] = {"half_width": random.choice((ANY_WIDTH, 0.3))}
         elif spec["shards"] > 1 and random.random() < 0.5:
@@ -315,8 +264,6 @@ class SinglesTeams(Teams):
         await asyncio.sleep(length_s * 0.9 * random.random() ** 1.5)
         await self.submit(story := self._draw_job(job_id, length_s))
         map_s, share = random.choice((0.01, 0.5, length_s / 2)), random.choice((0.5, 0.9, 1, 1))
-        if story.spec.task:
-            self.fleet.start()
         for place in sorted(story.places):
             for _ in range(random.choice((1, 1, 1, 2, 3)) * (random.random() < share)):
                 self._spawn(self._run(story, place, map_s * random.random()))
@@ -378,7 +325,7 @@ class SinglesTeams(Teams):
         random, request = self._random, f"request{len(story.redo_requests)}"
         shard, worker = (
             [random.randrange(story.spec.shards)],
-            [random.choice(("runner0",) if story.spec.task else (*WORKERS, WHOLE))],
+            [random.choice((*WORKERS, WHOLE))],
         )
         shards, workers = random.choice(((shard, []), ([], worker), ([], worker), (shard, worker)))
         story.redo_requests[request] = shards, workers, self._world.now
@@ -398,8 +345,6 @@ class SinglesTeams(Teams):
 
     async def _send_whole(self, story):
         spec, shard = story.spec, self._random.randrange(story.spec.shards)
-        if spec.task:
-            return
         values = (self._random.random(), 50.0, spec.most_rollouts) * (len(spec.metric_names) or 1)
         row = packed(len(values) // 3).pack(story.key, shard, 0, story.generation, 0, 0, *values)
         story.sent_whole.add(shard)
@@ -409,8 +354,6 @@ class SinglesTeams(Teams):
         """Rollouts that finish close together share a call, whatever their jobs."""
         random = self._random
         await asyncio.sleep(delay_s)
-        if story.spec.task:
-            return
         generation = random.choice((0, story.generation)) if generation is None else generation
         lost = (LostDraw(place[1], "preempted", random.random()),) * random.choice((1, 2))
         new = [
@@ -464,6 +407,5 @@ class SinglesSchedule(Schedule):
         return (
             story.accepted_at + spec.deadline_s < self._world.now
             or (is_sure_to_stop and full >= set(order_of(story.entry.spec)[:TINY_LOOK].tolist()))
-            or (inferred and spec.task and not story.mishaps)
             or (has_ended and len(full) >= spec.min_shards)
         )

@@ -1,7 +1,7 @@
 """The truth about one job: what its clients did and were told, and what its registers decided."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -66,7 +66,6 @@ class Story:
     redone: list = field(default_factory=list)  # by generation, from 1
 
     sent: dict = field(default_factory=lambda: defaultdict(list))  # by shard, each a `Report`
-    dealt: set = field(default_factory=set)  # (shard, the name of a worker that a scheduler dealt it to)
     saved: list = field(default_factory=list)  # (report, when it was confirmed)
     late: list = field(default_factory=list)  # (report, when it was refused as closed)
     inherited: set = field(default_factory=set)  # the shards that from_job must have taken over
@@ -77,7 +76,6 @@ class Story:
     close_confirmed_in: int | None = None  # a generation that began before the call
     close_named: set = field(default_factory=set)  # the generations that its team asked to close
     generation: int = 0  # the latest that its team was told
-    mishaps: Counter = field(default_factory=Counter)  # by shard: attempts of our workers that failed or died
     submits: list = field(default_factory=list)  # the callers of those that no 429 has ruled out
     plain_closes: int = 0  # those under way that name no generation
     creators: int = 0

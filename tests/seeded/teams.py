@@ -16,14 +16,12 @@ from clippool.model.submission import Submission
 from clippool.protocol.reports.values import Search
 from clippool.reducer.late import LateLost
 from tests.seeded import answers
-from tests.seeded.fleet import TASK, Fleet
 from tests.seeded.story import Report, require
 
 NEVER_S = 1e6
 MAX_TRIES = 12
 STALE_S = 2.0
 ANY_WIDTH = 0.5  # the first look always meets it
-TASK_SHARES = 0, 0, 0, 0.5
 CHANGES = ("close", 0.5), ("cancel", 0.15), ("_redo", 0.35), ("_redo", 0.15)  # to a job, with their chances
 WORKERS = "w0", "w1", "w2"
 METRICS = {
@@ -50,8 +48,6 @@ class Teams:
         self._world, self._oracle, self._random = world, oracle, world.random
         self._outboxes = {}
         self._tasks = []
-        self.fleet = Fleet(world, oracle)
-        self._task_share = self._random.choice(TASK_SHARES)
 
     async def run(self, length_s):
         for index in range(self._random.randint(2, 8)):
@@ -97,12 +93,7 @@ class Teams:
             if (old.spec.metrics if old else random.random() < 0.25)
             else {"value_range": [0, 1]}
         )
-        if old.spec.task if old else random.random() < self._task_share:
-            spec |= {
-                "task": TASK,
-                "redundancy": random.choice(("none", "hedge", "replicate:2", "parity:2+1")),
-            }
-        if self._goals and "parity" not in spec.get("redundancy", "") and random.random() < 0.8:
+        if self._goals and random.random() < 0.8:
             spec["stop"] = {"half_width": random.choice((ANY_WIDTH, 0.4, 0.3))}
         if old:
             spec["from_job"] = old.id
@@ -115,8 +106,6 @@ class Teams:
         random = self._random
         await asyncio.sleep(length_s * 0.9 * random.random() ** 1.5)
         story = self._draw_job(job_id, length_s)
-        if story.spec.task:
-            self.fleet.start()
         if random.random() < 0.4:
             self._spawn(self.submit(story))
         if random.random() < 0.2:
@@ -126,7 +115,7 @@ class Teams:
         await self.submit(story)
         map_s, share = random.choice((0.01, 0.5, length_s / 2)), random.choice((0.5, 0.9, 1))
         shards = [shard for shard in range(story.spec.shards) if random.random() < share]
-        for shard in shards[:1] if story.spec.task else shards:
+        for shard in shards:
             for _ in range(random.choice((1, 1, 1, 2, 3))):
                 self._spawn(self._work(story, shard, map_s * random.random()))
         self._spawn(self._work(story, random.randrange(story.spec.shards), map_s + random.random()))
@@ -257,7 +246,7 @@ class Teams:
         shards, workers = random.choice(((shard, []), ([], worker), (shard, worker)))
         story.redo_requests[request] = shards, workers, self._world.now
         self._world.trace(f"team: redo {story.id} {request} {shards} {workers}")
-        may_be_mistyped = not shards and not story.spec.task
+        may_be_mistyped = not shards
         may_be_mistyped &= not any(one.is_by(workers) for one in story.standing())
         for _ in range(random.choice((1, 1, 2))):
             answer = await self._ask(
@@ -343,8 +332,6 @@ class Teams:
         shard += story.spec.shards * (random.random() < 0.01)
         estimate = 7.0 if random.random() < 0.03 else random.random()
         report = self._report(story, shard, generation, estimate, 10 * (random.random() < 0.03))
-        if story.spec.task:
-            story.sent[shard].pop()
         outbox = self._outboxes.setdefault((report.worker, *report.scores), [])
         outbox.append(report)
         if len(outbox) == 1:

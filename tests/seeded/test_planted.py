@@ -6,7 +6,6 @@ from tests.seeded import faults, teams
 from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
-from tests.seeded.singles import SinglesSchedule
 
 pytestmark = pytest.mark.slow
 
@@ -38,7 +37,6 @@ TRIED_FIRST = {
     "redoes_only_a_shards_own_worker": 10,
     "forgets_the_failures_that_others_saw": 19,
     "closes_in_any_generation": 5,
-    "never_gives_up_on_a_dead_worker": 1,
 }
 
 
@@ -46,8 +44,6 @@ def aim_at(bug, monkeypatch):
     """Make the schedules that can show this bug the usual ones."""
     if bug in QUICKEST_WITH:
         monkeypatch.setattr(faults, "AIMS", [QUICKEST_WITH[bug]])
-    if bug in ("never_gives_up_on_a_dead_worker", "counts_a_trial"):
-        monkeypatch.setattr(teams, "TASK_SHARES", [1])
     if bug in NEED_REDOS:
         monkeypatch.setattr(teams, "CHANGES", [("close", 1), *[("_redo", 1)] * 4])
 
@@ -65,9 +61,3 @@ def test_a_planted_bug_is_found(bug, monkeypatch):
                 if re.search(BUGS[bug].breaks, str(violation)):
                     raise
     run_schedule(seed)  # with no bug. Some aims are used only here, so nothing else shows that this passes
-
-
-def test_a_trial_that_counts_as_a_single_rollout_is_found():
-    with plant("counts_a_trial"), pytest.raises(Violation, match="trial counts"):
-        for seed in range(MAX_SEEDS_TO_FIND):
-            run_schedule(seed, kind=SinglesSchedule)

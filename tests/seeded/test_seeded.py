@@ -25,12 +25,7 @@ def test_every_promise_holds(first):
             violation.add_note(f"replay it with: python -m tests.seeded --replay {seed}")
             raise
     assert all(totals[f"jobs {status}"] for status in ("final", "incomplete", "cancelled"))
-    assert (
-        totals["fault: power loss"]
-        and totals["shards assigned"]
-        and totals["redos"]
-        and totals["map versions with a move"]
-    )
+    assert totals["fault: power loss"] and totals["redos"] and totals["map versions with a move"]
 
 
 @pytest.mark.slow

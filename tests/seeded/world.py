@@ -151,7 +151,6 @@ class World:
         self._callers = WeakKeyDictionary()  # by the task that serves the call
         self.on_activity = lambda process, kind: None
         self.on_start = lambda process: None
-        self.on_deal = lambda _key, _shard, _worker: None
         self._on_trace = on_trace
         nodes, members = random.choice(((3, 3), (3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (5, 5)))
         for index in range(nodes):
