@@ -1,4 +1,7 @@
-"""Workers that outlive their cluster's return to old disks, as after `accept-loss`."""
+"""Workers that outlive their cluster's return to old disks, as after `accept-loss`.
+
+The interval allows for their reruns, but the estimate leans to slow outcomes.
+"""
 
 import pytest
 

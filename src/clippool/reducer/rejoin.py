@@ -11,7 +11,8 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.messages import Decide, Donation, Recover
+from clippool.model.note import Note
+from clippool.protocol.messages import Copy, Decide, Donation, Recover
 from clippool.protocol.placement.partitions import PartitionMap, Placement, node_of, partition_of
 from clippool.protocol.placement.recovery import (
     Disk,
@@ -24,7 +25,8 @@ from clippool.protocol.placement.recovery import (
     missing_donors,
 )
 from clippool.protocol.reports.late import LateGaps
-from clippool.protocol.reports.values import Unreadable
+from clippool.protocol.reports.reruns import as_forgotten
+from clippool.protocol.reports.values import Reports, Unreadable
 from clippool.protocol.sync.state_transfer import Receiver, donate
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, TICK_S
 from clippool.reducer.archiver import Archiver
@@ -237,6 +239,8 @@ class Rejoin:
         verdicts = self._verdicts(placement, partitions, probed)
         ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Readiness.VOTE]
         if ready:
+            if self._needs_accepted_loss(placement, partitions, probed):
+                await self._mark_forgotten(set(ready))
             await self._inherit_gaps(partitions, [*probed.items(), *again.items()], bool(standing_in))
             await self._finish(placement, ready, epoch, tenure)
             if busy := list(filter(self._pacer.is_busy, probed)):
@@ -251,6 +255,20 @@ class Rejoin:
         ) < latest.accept_loss_before and Readiness.ASK_OPERATOR in self._verdicts(
             placement, partitions, probed, replace(latest, accept_loss_before=0)
         )
+
+    async def _mark_forgotten(self, partitions: set[int]) -> None:
+        """The lost disks may have had the scores of quick draws, which run again while the slow ones count.
+
+        A job with nothing saved loses all its draws alike, so its reruns are fair.
+        """
+        jobs = self._state.jobs
+        async for keys in sweep([key for key, job in jobs.items() if job.partition in partitions], PAUSE_S):
+            for job in map(jobs.get, keys):
+                if job and job.entry and job.spec.task and (job.table.count or job.table.draws.count):
+                    shards = (~job.table.are_complete()).nonzero()[0].tolist()
+                    note = Note(failed=as_forgotten(job.spec, shards))
+                    copy = Copy(job.key, job.entry, job.redos[:], Reports(), note, 0)
+                    self._replica.on_copy(copy, self._ports.clock.now())
 
     async def _top_up(self, donor: str, partitions: set[int]) -> None:
         """Fetch the reports that came during a paced copy, or each job would wait for them when it is due."""
