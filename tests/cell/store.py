@@ -19,6 +19,7 @@ class Job:
         self.size, self.metrics = spec.shards * (spec.most_rollouts or 1), len(spec.metric_names) or 1
         self.rows, self.ages, self.runners = {}, {}, {}  # the first two by rollout and draw
         self.void, self.without = set(), frozenset()
+        self.allowed = frozenset()
         self.generation, self.leader, self.unsaved = 0, None, []
         self.can_save, self.over_at, self.is_closed = True, None, False
 
@@ -83,6 +84,7 @@ class Job:
             np.array([self.ages.get(key, math.nan) for key in others], np.float32),
             self.draws(sorted(firsts)[:: len(firsts) // 512 + 1]),
             self.without,
+            allowed=self.allowed,
         )
 
 

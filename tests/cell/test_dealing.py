@@ -145,7 +145,7 @@ def runners_of(world, job):
 def test_a_job_runs_only_on_workers_of_its_owner_and_version():
     world = World(steady(0.2))
     for name, info in {"any": {}, "a": {"team": "a"}, "b2": {"team": "b", "task_version": "2"}}.items():
-        world.worker(2, name, **info)
+        world.worker(2, name, code="2", **info)
     world.run(0.2)
     jobs = []
     for fields in {"owner": "a"}, {"owner": "b"}, {"task_version": "2"}, {"without_workers": ["any"]}:

@@ -51,6 +51,23 @@ def test_a_job_outlives_its_first_deadline_and_keeps_its_spec(lab, name):
             job.extend(deadline_s=4000)
 
 
+def test_only_its_owner_lets_a_job_count_other_code(lab, name):
+    red, path, asked = lab.teams["red"], f"/v1/jobs/{name}/versions", {"version": "b"}
+    with lab.client(red) as client:
+        job = client.submit(name, shards=3, deadline_s=600, task="nobody:run")
+        assert_problem(lab.call(lab.teams["blue"], "POST", path, asked), 403, "forbidden")
+        assert_problem(lab.call(red, "POST", path, {"version": ""}), 422, "invalid", "version")
+        assert lab.call(red, "POST", path, asked).json == {"versions": ["b"]}
+        assert job.allow_version("a") == job.allow_version("a") == ["a", "b"]
+        with pytest.raises(clippool.Invalid, match="has no task"):
+            client.submit(f"{name}-own", shards=3, deadline_s=600).allow_version("b")
+        declared = client.submit(f"{name}-a", shards=3, deadline_s=600, task="nobody:run", task_version="a")
+        with pytest.raises(clippool.Conflict, match="declares the task_version"):
+            declared.allow_version("b")
+        for one in job, declared, client.job(f"{name}-own"):
+            one.cancel()
+
+
 def test_the_scheduler_gives_up_no_rollout_at_the_first_deadline(lab, name, tmp_path):
     crew, gate = Crew(lab, tmp_path), tmp_path / "gate"
     spec = {

@@ -39,18 +39,6 @@ def test_rollouts_run_counts_trials():
     assert result.rollouts_run == len(world.starts)
 
 
-@known("only a `task_version` in the job's spec limits its workers")
-@pytest.mark.parametrize("field", ["task_version", "code"])
-def test_a_job_counts_one_version_of_its_workers_code(field):
-    world = World(steady(1), turn_s=0.05)
-    world.worker(**{field: "old"})
-    job = world.submit(10)
-    world.until(job.counted)
-    world.worker(**{field: "new"})
-    world.finish()
-    assert {job.runners[row.runner].version for row in job.counted().values()} == {"old"}
-
-
 @known("a new fleet's slow workers fill their slots before they are found, and those draws run again")
 def test_slow_workers_cost_a_small_job_few_extra_rollouts():
     assert runs_of(SLOW, 1).extra.mean() < MAX_EXTRA

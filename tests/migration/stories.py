@@ -17,7 +17,7 @@ import clippool
 RECORDED = Path(__file__).parents[1] / "fixtures" / "answers-0.15.json.xz"
 PATIENCE_S = 90
 # These are times and ids, or say which release made a result.
-UNLIKE = {"closed_at", "duration_s", "estimator_version"}
+UNLIKE = {"closed_at", "duration_s", "estimator_version", "task_versions"}
 
 
 def recorded():

@@ -123,6 +123,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
         call(f"POST /v1/{path}", 200, {"jobs": ["api-doc", "api-doc-rival"]})
     call("DELETE /v1/jobs/{id}", 200, job="api-doc-rival")
     call("PUT /v1/jobs/{id}", 201, spec | {"task": worker["task"], "params": {"k": [1]}}, job="api-doc-task")
+    call("POST /v1/jobs/{id}/versions", 200, {"version": "b"}, job="api-doc-task")
     planned = {"rollouts_per_shard": 2, "shard_names": list("abcde")}
     call("PUT /v1/jobs/{id}", 201, spec | planned, job="api-doc-singly")
     rollout = {"job": "api-doc-singly", "shard": 0, "rollout": 1, "scores": 1, "lost": [{"cause": "error"}]}

@@ -34,6 +34,7 @@ _HISTORY = {
     "closed_at",
     "redone",
     "task_code",
+    "task_versions",
     "convicted_workers",
     "unvouched_workers",
     "rollouts_run",

@@ -110,6 +110,15 @@ class Comparison(Difference, frozen=True, kw_only=True):
     uncompared_groups: list[str] = []  # of `a`, which are not in `by_group`
     stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
     doubted_workers: list[str] = []  # the interval also holds the difference without them
+    versions_a: list[str] = []  # of the task's code, if both jobs' are known and they differ
+    versions_b: list[str] = []
+
+    @property
+    def other_code(self) -> str | None:
+        if not self.versions_a:
+            return None
+        a, b = " and ".join(self.versions_a), " and ".join(self.versions_b)
+        return f"{a} for {self.a}, {b} for {self.b}; the difference may come from the task's code"
 
     @property
     def method(self) -> str:
@@ -129,6 +138,8 @@ class Comparison(Difference, frozen=True, kw_only=True):
             f"method: {self.method}",
             *self.stopped,
         ]
+        if self.other_code:
+            lines.append(f"versions differ: {self.other_code}")
         for kind, parts in (("group", self.by_group), ("metric", self.metrics)):
             lines += [
                 f"{kind} {name!r}: {parts[name]}, {said}" for name, said in findings(parts, self.b).items()
@@ -198,11 +209,20 @@ def comparison(
         uncompared_metric=skipped,
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
+        **_other_versions(a, b),
         uncompared_groups=[name for name in first.by_group if name not in headline.by_group],
         a=a.id,
         b=b.id,
         metrics={name: difference for name, difference in found.items() if name and difference},
     )
+
+
+def _other_versions(a: Job, b: Job) -> dict[str, Any]:
+    first, second = (
+        [declared] if (declared := job.spec.task_version) else (job.result and job.result.task_versions) or []
+        for job in (a, b)
+    )
+    return {"versions_a": first, "versions_b": second} if first and second and first != second else {}
 
 
 def leading(a: Evaluation, b: Evaluation, metric: str | None) -> tuple[str | None, str | None]:

@@ -13,7 +13,7 @@ which come less often as the fleet grows.
 | What is kept | `tables`, `state`, and the rules in `invariants` |
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
 | Taking up a job, and taking over its draws | `loading`, `matching` |
-| Who gets which rollout | `eligibility`, `shares`, `decks`, `goals`, `pace`, `dealing` |
+| Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `pace`, `dealing` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials`, `evidence` |
 """
@@ -39,6 +39,7 @@ from clippool.cell import (
     slow,
     trials,
     upkeep,
+    versions,
 )
 from clippool.cell.dealing import Dealer
 from clippool.cell.frames import Frames
@@ -122,9 +123,11 @@ class Cell:
         if is_swept := now >= self._sweep_at and state.jobs.count:
             hasty.hold_back(state, now - self._swept_at)
             goals.review(state, now)
+        versions.before_dealing(state)
         self._dealer.deal(now)
         if is_swept:
             self._sweep(now)
+        versions.after_dealing(state)
         changes, self._may_answer = state.journal.take(now), True
         if self._may_tidy:
             self._may_tidy = False

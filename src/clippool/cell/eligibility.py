@@ -24,6 +24,7 @@ class Terms(NamedTuple):
     owner: str | None
     version: str | None
     without: frozenset[str]
+    versions: frozenset[str] = frozenset()  # that it is tied to. With none, it takes the heaviest
 
 
 class Traits(NamedTuple):
@@ -33,6 +34,7 @@ class Traits(NamedTuple):
     version: str | None
     runs_rollouts: bool
     name: str
+    code: str  # its declared version, or else its fingerprint
 
 
 class Eligibility:
@@ -43,6 +45,8 @@ class Eligibility:
         self.verdicts: dict[Subject, Verdict] = {}
         self.has_narrowed = False  # some worker may hold draws that it may no longer run
         self._matrix: Array | None = None
+        self._weights: dict[Traits, float] = {}
+        self._chosen: dict[Terms, str | None] = {}  # as the matrix has it, for the terms with no versions
         self._renumber()
 
     @property
@@ -50,18 +54,45 @@ class Eligibility:
         """By kind and audience."""
         if self._matrix is None:
             self._matrix = np.zeros((len(self._kinds) + 1, len(self._audiences) + 1), bool)
+            self._chosen.clear()
             for terms, audience in self._audiences.items():
-                barred = barred_from(terms.owner, self.verdicts)
-                self._matrix[1:, audience] = [_admits(terms, barred, one) for one in self._kinds]
+                admitted = self._admitted(terms)
+                if not terms.versions:
+                    self._chosen[terms] = self._heaviest(admitted)
+                versions = terms.versions or {self._chosen[terms]}
+                self._matrix[[self._kinds[one] for one in admitted if one.code in versions], audience] = True
         return self._matrix
+
+    def _admitted(self, terms: Terms) -> list[Traits]:
+        """Whatever their code."""
+        barred = barred_from(terms.owner, self.verdicts)
+        return [one for one in self._kinds if _admits(terms, barred, one)]
+
+    def _heaviest(self, kinds: list[Traits]) -> str | None:
+        """Of their versions. The one that came last wins a tie."""
+        weights = dict.fromkeys((one.code for one in reversed(kinds)), 0.0)
+        for one in kinds:
+            weights[one.code] += self._weights.get(one, 0)
+        return max(weights, key=weights.__getitem__, default=None)
+
+    def weigh(self, by_kind: list[float]) -> None:
+        if (weights := dict(zip(self._kinds, by_kind[1:], strict=False))) != self._weights:
+            self._weights, self._matrix = weights, None
+
+    def chosen(self, job: int) -> str | None:
+        """The version that may run a job which is tied to none."""
+        return self._chosen[self._jobs.terms[job]] if self.matrix[:, self._jobs.audience[job]].any() else None
+
+    def versions_for(self, job: int, kinds: list[int]) -> set[str]:
+        """Of those of these kinds that nothing else keeps from the job."""
+        return {one.code for one in self._admitted(self._jobs.terms[job]) if self._kinds[one] in kinds}
 
     @property
     def testifies(self) -> Array:
-        """By two kinds: whether the first serves every team that the second does."""
-        flags, teams = np.zeros((len(self._kinds) + 1,) * 2, bool), [one.team for one in self._kinds]
-        flags[1:, 1:] = np.reshape(
-            [may_testify(one, other) for one in teams for other in teams], flags[1:, 1:].shape
-        )
+        """By two kinds: whether the first has the second's code, and serves every team that it does."""
+        flags, kinds = np.zeros((len(self._kinds) + 1,) * 2, bool), self._kinds
+        pairs = [one.code == own.code and may_testify(one.team, own.team) for one in kinds for own in kinds]
+        flags[1:, 1:] = np.reshape(pairs, flags[1:, 1:].shape)
         return flags
 
     def add_job(self, job: int) -> None:
@@ -75,8 +106,11 @@ class Eligibility:
         info = self._workers.info[worker]
         name = info.name if info.name in self._named else ""
         self.has_narrowed |= bool(name)
-        if (traits := Traits(info.team, info.task_version, info.form == "rollout", name)) not in self._kinds:
+        code = info.task_version or info.code or ""
+        traits = Traits(info.team, info.task_version, info.form == "rollout", name, code)
+        if traits not in self._kinds:
             self._kinds[traits], self._matrix = len(self._kinds) + 1, None
+            self.has_several_versions |= code != next(iter(self._kinds)).code
         self._workers.kind[worker] = self._kinds[traits]
 
     def set_verdicts(self, verdicts: Iterable[Verdict]) -> None:
@@ -97,6 +131,7 @@ class Eligibility:
         jobs = where(self._jobs.stage == ACTIVE)
         self._named = {name for name, _ in self.verdicts}.union(*(t.without for t in self._jobs.terms[jobs]))
         self._kinds: dict[Traits, int] = {}
+        self.has_several_versions = False
         self._audiences: dict[Terms, int] = {}
         self.owners: dict[str | None, int] = {}
         self._matrix = None

@@ -42,6 +42,8 @@ class Journal:
         draws.number[rows] = self.number
         self._row_jobs.append(jobs := draws.job[rows])
         self._rows.append(written)
+        if stage == Stage.SCORED:
+            self._jobs.has_scores[jobs] = True
         self._scores += [NO_SCORE * int(self._jobs.metrics[jobs].sum())] if scores is None else scores
         if text is not None:
             written["uri_bytes"] = draws.uri_bytes[rows]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from clippool.cell import evidence, slow
+from clippool.cell import evidence, slow, versions
 from clippool.cell.columns import Array, where
 from clippool.cell.lengths import Running
 from clippool.cell.silence import LEASE_S
@@ -41,6 +41,7 @@ def statuses(state: State, now: float) -> list[WorkerStatus]:
             slots=info.slots,
             zone=info.zone,
             task_version=info.task_version,
+            code=info.code,
             shards=int(workers.shards[worker] + 1e-6),
             failures=workers.failures.item(worker),
             speed=round(speed, 3) if speed == speed else None,
@@ -89,6 +90,8 @@ def waiting_for(state: State, job: int, now: float) -> str | None:
         return jobs.refusal[job]  # type: ignore[no-any-return]
     if not _are_able(state, job, now).any() and (_are_live(state, now) & state.workers.is_refused).any():
         return "a worker whose function is marked @clippool.rollout: this scheduler runs no other"
+    if awaited := versions.awaited(state, job, _are_live(state, now)):
+        return awaited
     if jobs.is_out[job]:
         return "a rollout that succeeds: the latest ones have all failed, so it runs only trials"
     if jobs.max_running[job] <= jobs.busy[job] < jobs.left[job]:

@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import decks, goals, lengths, scores
+from clippool.cell import decks, goals, lengths, scores, versions
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -54,7 +54,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     state.adds = jobs.serial[job] = (state.adds + 1) % 2**32
     without = loaded.without.union(spec.without_workers or ())
     jobs.terms[job] = Terms(loaded.owner, spec.task_version, without)
-    state.eligibility.add_job(job)
+    versions.load(state, job, loaded)
     state.must_match, jobs.is_over[job] = True, bool(jobs.refusal[job])  # so it is never said to be over
     if not jobs.refusal[job]:
         _describe(state, job, loaded)

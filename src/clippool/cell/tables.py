@@ -93,6 +93,9 @@ class JobTable(Table):
     refusal = column(object, None)  # why no cell can run it
     terms = column(object, None)  # `eligibility.Terms`
     audience = column(np.intp)  # the same for all jobs with those terms
+    is_tied = column(bool)  # to a version of its task's code. See `versions`
+    has_scores = column(bool)
+    allowed = column(object, frozenset())  # the further versions that its team has allowed
     owner = column(np.intp)
     priority = column(np.intp)
     accepted_ms = column(np.int64)

@@ -7,13 +7,13 @@ import typer
 import clippool
 from clippool.cli.options import AsJson, JobId
 from clippool.cli.parsing import labels_in
-from clippool.cli.render import count, print_json, print_table, say
+from clippool.cli.render import count, print_json, print_table, printable, say
 
 Team = Annotated[str, typer.Argument(metavar="TEAM", help="The name of its token.")]
 
 
 def register(app: typer.Typer) -> None:
-    for verb in (label, extend, delete):
+    for verb in (label, extend, allow_version, delete):
         app.command()(verb)
     verbs = typer.Typer(rich_markup_mode=None)
     verbs.callback(invoke_without_command=True)(quotas)
@@ -74,6 +74,20 @@ def extend(
         print_json({"deadline_s": deadline_s})
     else:
         print(f"The deadline of {job_id} is {deadline_s:,.10g} s after it was accepted.")
+
+
+def allow_version(
+    job_id: JobId,
+    version: Annotated[str, typer.Argument(metavar="VERSION", help="As `clippool workers` shows it.")],
+    as_json: AsJson = False,
+) -> None:
+    """Let an open job go on with another version of its task's code."""
+    with clippool.Client() as client:
+        versions = client.job(job_id).allow_version(version)
+    if as_json:
+        print_json({"versions": versions})
+    else:
+        print(printable(f"{job_id} now also runs on {' and '.join(versions)}."))
 
 
 def quotas(context: typer.Context, as_json: AsJson = False) -> None:

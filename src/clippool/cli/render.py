@@ -191,6 +191,8 @@ def _worker_fields(result: Result) -> Fields:
             f"{code} on {count(len(workers), 'worker')}" for code, workers in result.task_code.items()
         ]
         fields.append(("task code", f"differs: {some(versions)}"))
+    elif result.task_versions:
+        fields.append(("task code", result.task_versions[0]))
     for redo in result.redone[:MAX_SHOWN_FAILURES]:
         fields.append(
             ("redone", shard_list(redo.shards) + (f"  (of {some(redo.workers)})" if redo.workers else ""))

@@ -82,7 +82,8 @@ def workers(context: typer.Context, as_json: AsJson = False) -> None:
 
 
 def _row(worker: WorkerStatus) -> tuple[object, ...]:
-    task = f"{worker.task} ({worker.task_version})" if worker.task_version else worker.task or "-"
+    version = worker.task_version or worker.code
+    task = f"{worker.task} ({version})" if version else worker.task or "-"
     speed = "-" if worker.speed is None else f"{worker.speed:.2f}x"
     slots = (
         worker.slots if worker.live else "-" if worker.standing == "doubted" and not worker.task else "away"

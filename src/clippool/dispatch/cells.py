@@ -97,6 +97,8 @@ class Cells(Operators):
     def on_job(self, job: OpenJob) -> None:
         if job.entry and job.spec.task and (leader := self._leader_of(job.spec.task)):
             leader.jobs.on_open(job.entry, job.generation)
+            if job.versions:
+                leader.jobs.on_allowed(job.id, job.versions)
 
     def on_closed(self, job: str) -> None:
         for leader in list(self.leaders.values()):

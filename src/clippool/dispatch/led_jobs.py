@@ -28,6 +28,7 @@ class _Job:
     announced: int  # the latest generation that a replica has told of
     generation: int | None = None  # that the cell has. None while it is being loaded
     fenced: int = 0  # times
+    allowed: frozenset[str] = frozenset()  # versions of its task's code
 
 
 class LedJobs:
@@ -82,6 +83,12 @@ class LedJobs:
                 if self._may_load:
                     self._reducer.tasks.spawn(self._load(token, job))
 
+    def on_allowed(self, job_id: str, versions: frozenset[str]) -> None:
+        if (job := self._jobs.get(token := self._tokens.get(job_id, 0))) and not versions <= job.allowed:
+            job.allowed |= versions
+            if job.generation is not None:
+                self._reload(token, job)
+
     def on_closed(self, job_id: str) -> None:
         if (token := self._tokens.pop(job_id, None)) is not None:
             del self._jobs[token]
@@ -126,6 +133,7 @@ class LedJobs:
             self._store.drop(token)
         elif self._jobs[token] is job:
             job.generation = loaded.generation
+            loaded = loaded._replace(allowed=job.allowed) if job.allowed else loaded
             self._change(partial(self._cell.add, loaded))
             if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
                 self._reload(token, job)

@@ -27,6 +27,7 @@ class OpenJob(msgspec.Struct, frozen=True):
     taken_over: int = 0  # reports, from an earlier job
     doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
     deadline_s: float = 0  # if it was lengthened
+    versions: frozenset[str] = frozenset()  # of its task's code, that its team has allowed
     entry: Entry | None = None  # which a cell loads it by
 
 

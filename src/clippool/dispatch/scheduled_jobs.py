@@ -41,6 +41,7 @@ class Announcement(msgspec.Struct):
     opened: list[tuple[Entry, int]]  # with its generation
     closed: list[str]
     deadlines_s: dict[str, float] = {}  # of the jobs whose deadlines were lengthened
+    versions: dict[str, list[str]] = {}  # of the jobs whose teams have allowed any
 
 
 class _Audience:
@@ -70,7 +71,7 @@ class ScheduledJobs:
     def listen(self, listener: Listener) -> None:
         reducer, self._listener = self._reducer, listener
         reducer.driver.on_decided.append(self._on_decided)
-        reducer.replica.on_lengthened = self._announce_soon
+        reducer.replica.on_loosened = self._announce_soon
         self._peers.handle_extension("scheduling", listener.on_ask)
         self._peers.handle_extension("announce", self._on_announcement)
         self._peers.handle(Letters, lambda sender, letters, _: listener.on_letters(sender, letters.frame))
@@ -161,6 +162,8 @@ class ScheduledJobs:
                     size += len(job.entry.stored.packed)
                     if job.notes.deadline_s:
                         news.deadlines_s[job_id] = job.notes.deadline_s
+                    if job.notes.versions:
+                        news.versions[job_id] = sorted(job.notes.versions)
                 elif key in state.unarchived or key in self._reducer.ports.archive:
                     news.closed.append(job_id)
             try:
@@ -186,7 +189,7 @@ class ScheduledJobs:
             if deadline_s := news.deadlines_s.get(entry.id):
                 job = replace(job, deadline_s=deadline_s)
                 self._reducer.tasks.once((entry.id, deadline_s), self._secure_deadline, entry.id, deadline_s)
-            self._listener.on_job(job)
+            self._listener.on_job(replace(job, versions=frozenset(news.versions.get(entry.id, ()))))
         for job_id in news.closed:
             self._listener.on_closed(job_id)
         return self._term

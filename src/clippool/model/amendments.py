@@ -43,6 +43,18 @@ class Deadline(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     deadline_s: Annotated[float, Meta(gt=0, le=limits.MAX_DEADLINE_S)]
 
 
+class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Of a task's code: a worker's `--task-version`, or else its fingerprint."""
+
+    version: Annotated[str, Meta(min_length=1, max_length=256)]
+
+
+class Versions(msgspec.Struct, frozen=True):
+    """Those that a job's team has allowed beside its first."""
+
+    versions: list[str]
+
+
 class LabelChanges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A null removes its label. Labels that are not named stay."""
 

@@ -31,6 +31,8 @@ class Loaded(NamedTuple):
     without: frozenset[str] = (
         frozenset()
     )  # the workers that its team has redone, which it is dealt to no more
+    inherited: frozenset[str] = frozenset()  # the versions of the code whose scores it took over
+    allowed: frozenset[str] = frozenset()  # the further versions that its team has allowed
 
 
 class Changes(NamedTuple):

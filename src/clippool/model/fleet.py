@@ -117,6 +117,7 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     slots: int = 0
     zone: str | None = None
     task_version: str | None = None
+    code: str | None = None  # the fingerprint of its task's code, which is its version if it declares none
     shards: int = 0
     failures: int = 0
     speed: float | None = None

@@ -18,6 +18,7 @@ MAX_SHARD_NAMES_BYTES = 2 * 1024 * 1024  # in total, since every read of the job
 MAX_RANGES = 100_000  # in a request's lists of shards: any interleaving of that many shards fits
 MAX_BASELINE_SHARDS = 100_000  # since every read of a job includes its baseline's scores
 MAX_GROUPS = 1_000
+MAX_VERSIONS = 32  # of its task's code, that one job may be allowed
 MAX_METRICS = 16
 MAX_NAME_CHARS = 128  # of a group or a metric
 MAX_UNSCORED = 2**32 - 1

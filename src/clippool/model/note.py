@@ -53,6 +53,7 @@ class Note(msgspec.Struct, frozen=True, omit_defaults=True):
     checkpoints_version: int = 0  # the highest so far
     tenure: Tenure | None = None  # of the scheduler that sends them. Replicas check it, and do not keep it
     deadline_s: float = 0  # in place of the spec's, if it is longer. From format 8 on
+    versions: list[str] = []  # of its task's code, that its team has allowed beside its first
     is_over: bool = False  # with `map_ended`: its leader awaits nothing more, so no draw is on its way
 
 

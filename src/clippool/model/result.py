@@ -125,7 +125,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     by_group: dict[str, GroupResult] = {}
     metrics: dict[str, MetricResult] = {}  # empty for a job with one unnamed metric
     redone: list[Redone] = []
-    task_code: dict[str, list[str]] = {}  # fingerprint -> workers, only where workers ran different code
+    task_code: dict[str, list[str]] = {}  # version -> workers, only where workers ran different code
     convicted_workers: list[str] = []  # by the scheduler, on the evidence of many jobs
     # Ran more than a fair share of shards before their speed could be trusted.
     unvouched_workers: list[str] = []
@@ -147,3 +147,4 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     # Only in a job that was accepted before the upgrade to 0.10 had ended, or that carries such a job on.
     # It may have lost draws that it does not list, and that its interval does not allow for.
     untracked_draws: bool | msgspec.UnsetType = msgspec.UNSET
+    task_versions: list[str] | msgspec.UnsetType = msgspec.UNSET  # of the code that workers ran, from 0.16 on

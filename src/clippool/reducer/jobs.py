@@ -405,6 +405,8 @@ class Jobs:
             )
         if old and old.result and stored.format >= UNVOUCHED_FORMAT:
             entry = replace(entry, unvouched=sorted(taken.workers.intersection(old.result.unvouched_workers)))
+        if old and old.result and old.result.task_versions:
+            entry = replace(entry, versions=sorted(task_code))
         if taken.shards != count:
             entry = replace(entry, arrived=taken.shards)
         return Proposal(entry, taken.reports, list(taken.packed))
@@ -638,6 +640,23 @@ class Jobs:
             await presence.confirm()
             if not await self.note(key, Note(deadline_s=deadline_s)):
                 return deadline_s
+        raise Conflict(f"job {job_id} is closed; submit another with from_job to carry it on")
+
+    async def allow_version(self, job_id: str, version: str, presence: Presence = PRESENT) -> list[str]:
+        """Returns all the versions that anyone has allowed."""
+        key, found = key_of(job_id), await self.find(job_id)
+        if not found.spec.task:
+            raise Invalid(f"job {job_id} has no task, so no worker runs it")
+        if declared := found.spec.task_version:
+            raise Conflict(f"job {job_id} declares the task_version {declared!r}, and counts no other")
+        states = found if isinstance(found, Closed) else await self.look(key, "progress", 0)
+        if not isinstance(states, Closed):
+            versions = sorted({version}.union(*(one.note.versions for one in states)))
+            if len(versions) > limits.MAX_VERSIONS:
+                raise Invalid(f"version: a job may be allowed {limits.MAX_VERSIONS} versions at most")
+            await presence.confirm()
+            if not await self.note(key, Note(versions=versions)):
+                return versions
         raise Conflict(f"job {job_id} is closed; submit another with from_job to carry it on")
 
     async def _check_workers(self, job_id: str, workers: Sequence[str]) -> None:

@@ -1,4 +1,4 @@
-"""The routes that lengthen a job's deadline, change its labels, and delete it."""
+"""The routes that lengthen a job's deadline, allow it other code, change its labels, and delete it."""
 
 from contextlib import suppress
 
@@ -12,6 +12,8 @@ from clippool.model.amendments import (
     Deletion,
     LabelChanges,
     Labels,
+    Version,
+    Versions,
     check_labels,
     with_changes,
 )
@@ -48,6 +50,12 @@ def routes(reducer: Reducer) -> list[Route]:
         asked = from_json(request.body, Deadline)
         deadline_s = await jobs.lengthen(request.params["id"], asked.deadline_s, request.presence)
         return Response(to_json(Deadline(deadline_s)))
+
+    async def allow_version(request: Request) -> Response:
+        await owned(request)
+        version = from_json(request.body, Version).version
+        versions = await jobs.allow_version(request.params["id"], version, request.presence)
+        return Response(to_json(Versions(versions)))
 
     async def read_labels(request: Request) -> Response:
         job = await jobs.find(request.params["id"])
@@ -96,4 +104,5 @@ def routes(reducer: Reducer) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/labels", ("read", "submit"), read_labels),
         Route("POST", "/v1/jobs/{id}/labels", "submit", relabel),
         Route("POST", "/v1/jobs/{id}/deadline", "submit", lengthen),
+        Route("POST", "/v1/jobs/{id}/versions", "submit", allow_version),
     ]

@@ -34,6 +34,7 @@ class _Shown(msgspec.Struct, omit_defaults=True):
     name: str | None = None
     max_running: int | None = None
     deadline_s: float | None = None
+    version: str | None = None
     open_jobs: int | None = None
     open_shards: int | None = None
     tokens: list[_Holder] = []

@@ -11,7 +11,7 @@ import msgspec
 import clippool
 from clippool.analysis.ranking import Ranking
 from clippool.model import limits
-from clippool.model.amendments import Deadline, Deletion, LabelChanges, Labels
+from clippool.model.amendments import Deadline, Deletion, LabelChanges, Labels, Version, Versions
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
 from clippool.model.fleet import WorkerChoice, WorkerList
@@ -136,6 +136,9 @@ OPERATIONS = {
     "GET /v1/jobs/{id}/labels": Operation("getLabels", "Read a job's labels", {200: Labels}, errors=_NO_JOB),
     "POST /v1/jobs/{id}/labels": Operation(
         "labelJob", "Set or remove labels of a job, open or closed", {200: Labels}, LabelChanges, _NO_JOB
+    ),
+    "POST /v1/jobs/{id}/versions": Operation(
+        "allowVersion", "Let an open job count other code too", {200: Versions}, Version, _NO_JOB | _CLOSED
     ),
     "POST /v1/jobs/{id}/deadline": Operation(
         "extendJob", "Lengthen an open job's deadline", {200: Deadline}, Deadline, _NO_JOB | _CLOSED

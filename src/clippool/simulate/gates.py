@@ -40,6 +40,7 @@ HISTORY = (
     "failed_shards",
     "redone",
     "task_code",
+    "task_versions",
     "convicted_workers",
     "unvouched_workers",
     "rollouts_run",

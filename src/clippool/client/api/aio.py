@@ -53,7 +53,7 @@ from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel, Outcome, Request
 from clippool.client.transport.waits import HeldRequest, Waits
 from clippool.model import labels_filter, limits
-from clippool.model.amendments import Deadline, Deletion, Labels
+from clippool.model.amendments import Deadline, Deletion, Labels, Versions
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json
 from clippool.model.errors import (
@@ -651,6 +651,11 @@ class AsyncJobHandle:
         body = as_body({"deadline_s": deadline_s})
         answer = await self._client.call("POST", f"{self._path}/deadline", body)
         return from_json(body_of(answer), Deadline).deadline_s
+
+    async def allow_version(self, version: str) -> list[str]:
+        """Let workers with this version of the task's code run it too. Returns all that were allowed."""
+        answer = await self._client.call("POST", f"{self._path}/versions", as_body({"version": version}))
+        return from_json(body_of(answer), Versions).versions
 
     async def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
         """A token for a sandbox. It can only report these shards of this job, as `worker`, for `ttl_s`."""

@@ -178,5 +178,6 @@ class JobHandle:
     label = _on_job(AsyncJobHandle.label)
     delete = _on_job(AsyncJobHandle.delete)
     extend = _on_job(AsyncJobHandle.extend)
+    allow_version = _on_job(AsyncJobHandle.allow_version)
     token = _on_job(AsyncJobHandle.token)
     tokens = _on_job(AsyncJobHandle.tokens)

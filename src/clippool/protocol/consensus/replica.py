@@ -72,7 +72,7 @@ class Replica:
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self.rulings = state.rulings
-        self.on_lengthened: Callable[[int], object] = lambda key: None  # a job has got a longer deadline
+        self.on_loosened: Callable[[int], object] = lambda key: None  # a job's deadline or versions grew
         self.on_map_ended: Callable[[JobReplica], object] = lambda job: None  # a job has got a `close`
         self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk
         self._disk_works = True
@@ -316,8 +316,8 @@ class Replica:
             elif not job.is_sealed or (note.redos and note == Note(redos=note.redos)):
                 if not request.names_generation:
                     note = replace(note, generation=job.table.generation)
-                if note.deadline_s > job.notes.deadline_s:
-                    self.on_lengthened(job.key)
+                if note.deadline_s > job.notes.deadline_s or note.versions:
+                    self.on_loosened(job.key)
                 job.take_note(note, now)
                 if note.map_ended:
                     self.on_map_ended(job)

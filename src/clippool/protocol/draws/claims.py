@@ -113,6 +113,7 @@ class Reading:
             self._ages_of(draws),
             max((one.sample for one in self._held), key=lambda sample: len(sample.rows)),
             frozenset(kept_out(self._redos)),
+            inherited=frozenset(entry.versions),
         )
 
     def _ages_of(self, draws: Draws) -> NDArray[np.float32]:

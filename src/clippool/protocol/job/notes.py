@@ -24,6 +24,7 @@ class Notes:
     def __init__(self) -> None:
         self.cancelled = False
         self.deadline_s: float = 0
+        self.versions: frozenset[str] = frozenset()
         self.redos: dict[str, RedoRequest] = {}
         self.failures, self.failed = Failures(), FailedShards()
         self.checkpoints: Checkpoints = {}
@@ -36,6 +37,8 @@ class Notes:
     def add(self, note: Note) -> None:
         self.cancelled |= note.cancelled
         self.deadline_s = max(self.deadline_s, note.deadline_s)
+        if note.versions:
+            self.versions = self.versions.union(note.versions)
         for redo in note.redos:
             if redo.asked_ms > self.redos.setdefault(redo.request, redo).asked_ms:
                 self.redos[redo.request] = redo
@@ -63,7 +66,8 @@ class Notes:
             (dict(self.checkpoints), self.checkpoints_version) if with_checkpoints else ({}, 0)
         )
         scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run or checkpoints
-        if not (failures or self.failed.packed or self.cancelled or self.redos or scheduled or version):
+        asked = self.redos or self.versions
+        if not (failures or self.failed.packed or self.cancelled or asked or scheduled or version):
             return Note(deadline_s=self.deadline_s) if self.deadline_s else _NO_NOTE
         return Note(
             cancelled=self.cancelled,
@@ -77,6 +81,7 @@ class Notes:
             checkpoints=checkpoints,
             checkpoints_version=version,
             deadline_s=self.deadline_s,
+            versions=sorted(self.versions),
         )
 
 

@@ -181,6 +181,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     if status == "incomplete" and sealed.cause != "deadline" and not sealed.is_covered:
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = pooled or _without_figures(entry.spec, reports)
+    has_versions = note.task_code and (stored.draws.rows or entry.versions)  # 0.15's fingerprints are none
     result = replace(
         result,
         failures=list(map(untimed, note.failures)),
@@ -191,6 +192,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         redone=redone(sealed.redos),
         partial=partial,
         task_code=note.task_code if len(note.task_code) > 1 else {},
+        task_versions=sorted(note.task_code) if has_versions else msgspec.UNSET,
         convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
         unvouched_workers=note.unvouched_workers,
         rollouts_run=_rollouts_run(sealed),

@@ -187,6 +187,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     losses: Losses = {}  # of its `from_job`, that were listed in reports which it does not have
     untracked_draws: bool = False  # its `from_job` may have lost draws that it does not list
     unvouched: list[str] = []  # its `from_job`'s `unvouched_workers` whose reports it has, from format 13 on
+    versions: list[str] = []  # those of `task_code` that today's workers can have, from format 14 on
 
     @property
     def spec(self) -> Spec:
