@@ -9,6 +9,7 @@ import numpy as np
 
 from clippool.model.changes import Loaded
 from clippool.model.draws import DRAW, Draws, Stage
+from clippool.protocol.job.notes import Notes
 
 Row = namedtuple("Row", [*DRAW.names, "scores", "text"])
 
@@ -18,12 +19,14 @@ class Job:
         self.id, self.token, self.spec, self.owner, self.accepted_at = id, token, spec, owner, now
         self.size, self.metrics = spec.shards * (spec.most_rollouts or 1), len(spec.metric_names) or 1
         self.rows, self.ages, self.runners = {}, {}, {}  # the first two by rollout and draw
-        self.void, self.without = set(), frozenset()
+        self.void, self.without, self.notes = set(), frozenset(), Notes()
         self.allowed = frozenset()
         self.generation, self.leader, self.unsaved = 0, None, []
         self.can_save, self.over_at, self.is_closed = True, None, False
 
-    def save(self, rows, ages, is_over, now):
+    def save(self, rows, ages, is_over, notes, now):
+        for note in notes:
+            self.notes.add(note)
         for row in rows:
             old = self.rows.get(key := (row.rollout, row.draw))
             assert not old or old.stage == Stage.GRANTED or key in self.void, f"{old} was final, before {row}"
@@ -48,7 +51,9 @@ class Job:
 
     @property
     def lost(self):
-        return self.at_stage(Stage.LOST)
+        """As a result has them. A copy that comes after its rollout's score has no say."""
+        counted = self.counted()
+        return [row for row in self.at_stage(Stage.LOST) if row.draw <= counted.get(row.rollout, row).draw]
 
     def scores(self):
         """By rollout, the first metric's, or None."""
@@ -64,7 +69,7 @@ class Job:
             np.array([row[:-2] for row in rows], DRAW).tobytes(), scores, text, self.runners, self.metrics
         )
 
-    def load(self, leader):
+    def load(self, leader, now=0):
         self.leader, self.unsaved = leader, []
         firsts = {
             key for key, row in self.rows.items() if not key[1] and row.stage == Stage.SCORED
@@ -84,14 +89,16 @@ class Job:
             np.array([self.ages.get(key, math.nan) for key in others], np.float32),
             self.draws(sorted(firsts)[:: len(firsts) // 512 + 1]),
             self.without,
+            note=self.notes.total([]),
+            elapsed_s=max(now - self.accepted_at, 0),
             allowed=self.allowed,
         )
 
 
 def split(changes, jobs):
-    """By job: its rows, its ages, and whether it is over."""
+    """By job: its rows, its ages, whether it is over, and its notes."""
     parts, scores, text = (
-        defaultdict(lambda: [[], [], False]),
+        defaultdict(lambda: [[], [], False, []]),
         changes.scores.tobytes(),
         changes.text.tobytes(),
     )
@@ -107,6 +114,8 @@ def split(changes, jobs):
         parts[jobs[token]][1].append(((rollout, draw), age_s))
     for token in changes.over.tolist():
         parts[jobs[token]][2] = True
-    for rows, _, _ in parts.values():
+    for token, note in changes.notes:
+        parts[jobs[token]][3].append(note)
+    for rows, *_ in parts.values():
         assert len({row[1:3] for row in rows}) == len(rows), "a draw has two rows in one turn"
     return parts

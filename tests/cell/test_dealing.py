@@ -175,9 +175,6 @@ def test_a_banned_worker_loses_its_draws_and_their_ages_until_it_is_cleared():
         ({"rollouts_per_shard": None}, "rollouts_per_shard"),
         ({"max_rollouts_per_shard": 5}, "rollouts_per_shard"),
         ({"per_shard": 200_001}, "2,000,000"),
-        ({"redundancy": "parity:4+1"}, "parity"),
-        ({"redundancy": "replicate:2"}, "replicate"),
-        ({"limits": ("model",)}, "named limits"),
     ],
 )
 def test_a_job_that_needs_what_a_cell_lacks_gets_nothing_and_says_why(fields, word):

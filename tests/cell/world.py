@@ -76,7 +76,7 @@ class World:
 
     def load(self, job):
         if not job.is_closed:
-            self.call("add", job.load(self.cell))
+            self.call("add", job.load(self.cell, self.now))
 
     def close(self, job):
         job.is_closed, job.leader = True, None

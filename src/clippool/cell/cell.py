@@ -1,8 +1,8 @@
 """The scheduler of one task. `interface.Scheduler` says how it is driven.
 
-Each rollout has one open draw at a time, and is granted again only once that draw is denied or lost. So the
-first draw to be granted is the one that counts, and that choice cannot depend on its outcome. A wrong guess
-about a worker or a hang can cost time or width, but cannot hide a bias.
+A rollout's first draw to be granted is the one that counts, and that choice cannot depend on its outcome. A
+later one only stands in if it is denied or lost. So a wrong guess about a worker or a hang can cost time or
+width, but cannot hide a bias.
 
 `hear` only notes what workers say. A turn decides what follows, and writes it to the `journal`. `answers`
 then sends each order whose changes are saved. Work that reads every draw is done in *sweeps* and *reviews*,
@@ -13,7 +13,9 @@ which come less often as the fleet grows.
 | What is kept | `tables`, `state`, and the rules in `invariants` |
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
 | Taking up a job, and taking over its draws | `loading`, `matching` |
-| Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `pace`, `dealing` |
+| Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
+| How many run at once | `pace`, `limits` |
+| Several draws of one rollout | `families`, `copies`, `backups` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials`, `evidence` |
 """
@@ -23,6 +25,7 @@ from collections.abc import Iterable, Mapping
 
 from clippool.cell import (
     answering,
+    backups,
     endgame,
     evidence,
     goals,
@@ -31,9 +34,11 @@ from clippool.cell import (
     hearing,
     invariants,
     lengths,
+    limits,
     listing,
     loading,
     matching,
+    retries,
     sessions,
     settling,
     slow,
@@ -41,7 +46,7 @@ from clippool.cell import (
     upkeep,
     versions,
 )
-from clippool.cell.dealing import Dealer
+from clippool.cell.dealing import Dealer, sound_workers
 from clippool.cell.frames import Frames
 from clippool.cell.interface import Messages
 from clippool.cell.silence import Silence
@@ -89,6 +94,19 @@ class Cell:
         self._state.eligibility.set_verdicts(verdicts)
         self._turn_at = now
 
+    def limit_uses(self, now: float) -> dict[str, limits.Use]:
+        """By the name of each limit that its jobs name."""
+        state, demand = self._state, self._dealer.demand
+        if not state.limits.count:
+            return {}
+        is_known = len(demand) == state.jobs.capacity
+        return limits.uses(state, (sound_workers(state) > 0) * (demand if is_known else 0), now)
+
+    def allow(self, limit: str, allowed: int, until: float, now: float) -> None:
+        """Until then, it may grant draws under that limit while fewer than so many run."""
+        if limits.allow(self._state, limit, allowed, until):
+            self._turn_at = now
+
     def take_convictions(self) -> list[Verdict]:
         """The workers that it has found to score wrongly. It bars them until the next `set_verdicts`."""
         found, self._found = self._found, []
@@ -118,11 +136,15 @@ class Cell:
         if state.eligibility.has_narrowed:
             upkeep.stop_barred(state, now)
         settling.settle(state, now)
+        if state.limits.count:
+            limits.review(state, now)
         if now >= self._review_at:
             self._review(now)
         if is_swept := now >= self._sweep_at and state.jobs.count:
             hasty.hold_back(state, now - self._swept_at)
             goals.review(state, now)
+        if state.families.count:
+            backups.settle(state, now)
         versions.before_dealing(state)
         self._dealer.deal(now)
         if is_swept:
@@ -153,6 +175,8 @@ class Cell:
         if state.jobs.count:
             slow.review(state, running, now)
             hangs.review(state, running, now)
+            backups.review(state, running, now)
+            retries.widen_windows(state, now)
             trials.review(state, now)
         if now >= self._weigh_at:
             self._weigh_at = now + WEIGH_S_PER_RECORD * evidence.review(state, running)

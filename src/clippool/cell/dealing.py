@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from clippool.cell import decks, ending, retries
+from clippool.cell import copies, decks, ending, limits, retries
 from clippool.cell.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
 from clippool.cell.shares import Shares, apportion
 from clippool.cell.state import State
@@ -48,6 +48,7 @@ class Dealer:
     def __init__(self, state: State) -> None:
         self._state, self.shares = state, Shares(state)
         self.supply = NO_ROWS  # by job: what it could still be granted after the last deal
+        self.demand = NO_ROWS  # and if it named no limits
         self._reruns, self._budget = NO_ROWS, 0
 
     def deal(self, now: float) -> None:
@@ -56,9 +57,14 @@ class Dealer:
             self._withdraw(are_stuck, now)
         self._reruns = retries.due_reruns(state, now)
         waiting = np.bincount(state.draws.job.take(self._reruns), minlength=jobs.capacity)
-        waiting += jobs.undealt - jobs.kept_back
-        self.supply = np.maximum(np.minimum(waiting, jobs.max_running - jobs.busy), 0)
+        waiting += (jobs.undealt - jobs.kept_back) * jobs.copies
+        if state.families.count:
+            waiting += copies.wanted(state, now)
+        self.supply = self.demand = np.maximum(np.minimum(waiting, limits.own_room(state)), 0)
         self.supply *= ~(are_stuck | jobs.is_out) & (jobs.rests_until <= now)
+        if state.limits.count:
+            self.supply = np.minimum(self.demand, limits.room(state))
+            self.demand = np.maximum(self.demand, jobs.is_out & (jobs.left > 0) & (jobs.busy == 0))  # a trial
         self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
         if self.supply.any():
             target = workers.target if state.lag_s <= BEHIND_S else workers.slots
@@ -76,6 +82,8 @@ class Dealer:
         takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
         for own, may_run in self._pools(takers, are_wanted):
             supply, seats = self.supply * may_run, np.minimum(room[own], self._most_grants(own))
+            if state.limits.count and seats.any():
+                supply = limits.share_out(state, supply)
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
                 served, counts, are_small = self.shares.split(supply, count)
                 self._budget -= (count := int(counts.sum()))
@@ -120,15 +128,23 @@ class Dealer:
         return state.random.permutation(workers.repeat(given))
 
     def _grant(self, served: Array, counts: Array, are_small: Array, worker: Array, now: float) -> None:
-        """A job's reruns go before its deck."""
+        """A job's reruns go first, then its copies, and then its deck."""
         state, draws, jobs = self._state, self._state.draws, self._state.jobs
         self.supply[served] -= counts
+        has_copies = state.families.count or (jobs.copies.take(served) > 1).any()
         urgency = np.where(self.are_passing().take(served), FIRST, are_small * SOON).repeat(counts)
         job = served.repeat(counts)
         rank, rows = ranks(job), np.zeros(len(job), np.intp)
         if len(self._reruns):
             rank, is_kept = self._take_reruns(job, rank, worker, rows, now)
             urgency = np.maximum(urgency, SOON * (rank < 0))
+            job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
+        if has_copies:
+            spread, at = copies.Spread(state, are_sound(state)), where(rank >= 0)
+            family, rank[at] = copies.place(state, job[at], worker[at], spread, now)
+            rows[at[family > 0]] = copies.join(state, family[family > 0])
+            urgency[at[family > 0]] = np.maximum(urgency[at[family > 0]], SOON)
+            is_kept = (rows > 0) | (rank >= 0)
             job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
         fresh = where(rank >= 0)
         new = rows[fresh] = draws.add(len(fresh))
@@ -144,6 +160,8 @@ class Dealer:
             state.occupy(rows, worker)
             np.subtract.at(state.workers.allowance, worker, 1.0)
             state.journal.write(rows, Stage.GRANTED)
+            if has_copies:
+                copies.replicate(state, rows, spread)
 
     def _take_reruns(
         self, job: Array, rank: Array, worker: Array, rows: Array, now: float

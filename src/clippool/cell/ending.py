@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from clippool.cell import records, scores
+from clippool.cell import families, records, scores
 from clippool.cell.columns import NO_ROWS, Array, sizes_of
 from clippool.cell.state import State
 from clippool.cell.tables import ENDED, NO_SEAT, QUEUED
@@ -23,14 +23,17 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         written = state.journal.write(rows, Stage.SCORED, given, draws.text[rows].tolist())
         written["seconds"], written["cause"] = draws.age[rows], cause
         records.keep(state, rows, values := scores.values_of(given))
-        _count(state, rows, values)
+        is_alone = None
+        if state.families.count or state.jobs.unplanned.any():
+            is_alone = families.note_scores(state, rows, given)
+        _count(state, rows, values, is_alone)
 
 
-def deny(state: State, rows: Array, due_at: float | Array) -> Array:
-    """They never began. Returns their reruns."""
+def deny(state: State, rows: Array, due_at: float | Array, cause: int | Array = 0) -> Array:
+    """They never began, or were handed back, as RETRIED. Returns their reruns."""
     if not len(rows):
         return NO_ROWS
-    state.journal.write(rows, Stage.DENIED)
+    state.journal.write(rows, Stage.DENIED)["cause"] = cause
     return _rerun(state, rows, due_at)
 
 
@@ -79,18 +82,27 @@ def have_declared_scores(state: State, rows: Array, cause: Array) -> Array:
     return sizes_of(declared_scores(state, rows, cause)) > 0
 
 
-def _count(state: State, rows: Array, values: Array) -> None:
-    draws, jobs = state.draws, state.draws.job.take(rows)
-    scores.tally(state, jobs, draws.group.take(rows), values)
+def _count(state: State, rows: Array, values: Array, is_alone: Array | None = None) -> None:
+    draws, own, jobs = state.draws, rows, state.draws.job.take(rows)
+    if is_alone is not None:
+        own, values, jobs = rows[is_alone], values[is_alone.repeat(state.jobs.metrics[jobs])], jobs[is_alone]
+    scores.tally(state, jobs, draws.group.take(own), values)
     if state.shards.capacity:
-        scores.tally_shards(state, jobs, draws.rollout.take(rows), values)
+        scores.tally_shards(state, jobs, draws.rollout.take(own), values)
     _close(state, rows)
+
+
+def need_reruns(state: State, rows: Array) -> Array:
+    """Whether each of these draws gets one, if they end together with no score."""
+    is_needed: Array = state.draws.rerun[rows] > 0
+    return is_needed & families.are_last(state, rows) if state.families.count else is_needed
 
 
 def _rerun(state: State, rows: Array, due_at: float | Array) -> Array:
     draws = state.draws
-    is_needed = draws.rerun[rows] > 0
-    old = rows[is_needed]
+    old = rows[is_needed := need_reruns(state, rows)]
+    if state.families.count:
+        families.pass_on(state, rows)
     new = draws.add(len(old))
     for name in _INHERITED:
         column = getattr(draws, name)
@@ -108,5 +120,7 @@ def _close(state: State, rows: Array) -> None:
     draws = state.draws
     np.subtract.at(state.jobs.left, draws.job[rows], 1)
     draws.phase[rows] = ENDED
+    if state.families.count:
+        families.leave(state, rows)
     draws.owe(rows, np.where(draws.is_busy.take(rows), Do.STOP.value, Do.FORGET.value))
     state.drop(rows[draws.seat[rows] == NO_SEAT])

@@ -2,18 +2,20 @@
 
 import numpy as np
 
-from clippool.cell import retries
+from clippool.cell import lengths, retries
 from clippool.cell.columns import Array, are_first, grouped, where
 from clippool.cell.lengths import Running
 from clippool.cell.retries import PATIENCE
 from clippool.cell.state import State
-from clippool.cell.tables import OPEN
+from clippool.cell.tables import JOB_MARKS, OPEN
 from clippool.model.causes import Cause
 
 MIN_LIMIT_S = 60.0
 TIMES_P99, TIMES_P99_WITH_NO_RANGE = 30, 100  # with no range, an unknown draw has no bound
 FEW_DRAWS, FEW_SHARE = 2, 0.1
 GRACE_S = 5.0
+UNPROVEN_TIMES_P99 = 10
+SLOWING_DRAWS = 4
 
 
 def review(state: State, running: Running, now: float) -> None:
@@ -27,7 +29,12 @@ def review(state: State, running: Running, now: float) -> None:
     patience_s, is_learnt = PATIENCE * jobs.deadline_s[job], declared_s == 0
     # Its worker enforces a declared limit, and gives the rollout's set-up as long again.
     backstop_s = 2 * (declared_s + jobs.cleanup_s[job]) + GRACE_S
-    is_hung = age_s > np.where(is_learnt, _learnt_limits_s(state, running, at), backstop_s)
+    # One that has finished no draw of the job may hang them all, so a rerun must still fit the deadline.
+    is_proven = state.workers.has_scored[draws.worker[rows], job % JOB_MARKS]
+    most_s = np.where(is_proven, np.inf, np.maximum(patience_s, UNPROVEN_TIMES_P99 * groups.p99_s[group]))
+    is_hung = age_s > np.where(
+        is_learnt, np.minimum(_learnt_limits_s(state, running, at), most_s), backstop_s
+    )
 
     # A group with no finished draw has no limit. One draw is restarted, in case its rerun gives one.
     is_blind = is_learnt & (groups.count[group] == 0)
@@ -36,11 +43,22 @@ def review(state: State, running: Running, now: float) -> None:
     is_hung[probes[are_first(group[probes])]] = groups.is_probed[group[probes]] = True
     if is_hung.any():
         # Draws that get the declared score may have been only slow, until one outlasts the job's patience.
-        np.add.at(groups.hung, group[is_hung & is_learnt & jobs.on_timeout[job].astype(bool)], 1)
+        np.add.at(groups.hung, group[is_scored := is_hung & is_learnt & jobs.on_timeout[job].astype(bool)], 1)
+        _note_slowing(state, group[is_scored], age_s[is_scored], now)
         groups.was_waited_for[group[is_hung & (age_s > patience_s)]] = True
-        # A worker that has finished nothing may still be setting up.
-        may_score = ~is_learnt | ~is_blind & (state.workers.shards[draws.worker[rows]] > 0)
+        # A worker that has finished no draw of the job may still be setting up.
+        may_score = ~is_learnt | ~is_blind & is_proven
         _time_out(state, rows[is_hung], may_score[is_hung], now)
+
+
+def _note_slowing(state: State, group: Array, age_s: Array, now: float) -> None:
+    """If none finishes, and even a draw that began since the first time-out is stopped, all have slowed."""
+    groups = state.groups
+    new = group[(groups.streak[group] == 0) | (groups.count[group] != groups.streak_count[group])]
+    groups.streak[new], groups.streak_at[new], groups.streak_count[new] = 0, now, groups.count[new]
+    np.add.at(groups.streak, group, 1)
+    is_slowed = (groups.streak[group] >= SLOWING_DRAWS) & (now - age_s >= groups.streak_at[group])
+    lengths.tally(state, group[is_slowed], age_s[is_slowed])
 
 
 def _learnt_limits_s(state: State, running: Running, at: Array) -> Array:

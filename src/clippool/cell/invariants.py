@@ -49,6 +49,10 @@ def check(state: State) -> None:
         "each queued draw is shortlisted": _are_listed(phase == QUEUED, draws.queued),
         "each order is shortlisted": _are_listed(draws.owed > 0, draws.owing),
         "each end to act on is shortlisted": _are_listed(is_granted & (draws.told > 1), draws.ended),
+        "a family's open draws are counted": (
+            state.families.open == totals(draws.family, draws.family > 0, state.families.capacity)
+        ),
+        "only an open draw has a family": (_among(phase, LISTED, OPEN) | (draws.family == 0)),
         "a rollout has one next draw at most": _are_distinct(_next_draws(state)),
     }
     if broken := [rule for rule, holds in rules.items() if not np.all(holds)]:
@@ -56,14 +60,22 @@ def check(state: State) -> None:
 
 
 def _next_draws(state: State) -> Array:
-    """The job and rollout of each card, each queued rerun, and each open draw that may need one."""
+    """The job and rollout of each card, each queued rerun, and each open draw or family that may need one."""
     draws, decks = state.draws, state.decks
     rows = where(
-        (draws.phase == QUEUED) | ((draws.phase == LISTED) | (draws.phase == OPEN)) & (draws.rerun > 0)
+        (draws.phase == QUEUED)
+        | ((draws.phase == LISTED) | (draws.phase == OPEN)) & (draws.rerun > 0) & (draws.family == 0)
     )
+    own = where(state.families.job)
     jobs = np.arange(len(decks.size))
     cards = jobs.repeat(decks.size) << 32 | decks.card[decks.rows_of(jobs)] & ROLLOUT_BITS
-    return np.concatenate([draws.job[rows] << 32 | draws.rollout[rows], cards])
+    return np.concatenate(
+        [
+            draws.job[rows] << 32 | draws.rollout[rows],
+            state.families.job[own] << 32 | state.families.rollout[own],
+            cards,
+        ]
+    )
 
 
 def _are_listed(flags: Array, shortlist: Shortlist) -> bool:

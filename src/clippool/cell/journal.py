@@ -6,10 +6,11 @@ from collections import deque
 
 import numpy as np
 
-from clippool.cell.columns import NO_ROWS, Array, sizes_of, where
+from clippool.cell.columns import NO_ROWS, Array, distinct, sizes_of, where
 from clippool.cell.tables import ACTIVE, OPEN, DrawTable, JobTable, WorkerTable
 from clippool.model.changes import Changes
 from clippool.model.draws import AGE, DRAW, Runner, Stage
+from clippool.model.note import Note
 
 NO_SCORE = struct.pack("<d", math.nan)
 NO_DRAW = 2**32 - 1
@@ -18,8 +19,8 @@ TIMED_CHANGES = 1024
 
 
 class Journal:
-    def __init__(self, draws: DrawTable, jobs: JobTable, workers: WorkerTable, now: float) -> None:
-        self._draws, self._jobs, self._workers = draws, jobs, workers
+    def __init__(self, draws: DrawTable, jobs: JobTable, workers: WorkerTable, leader_id: int) -> None:
+        self._draws, self._jobs, self._workers, self._leader_id = draws, jobs, workers, leader_id
         self.number = 1  # of the changes that it is collecting
         self.runners: dict[int, Runner] = {}
         self.save_s = 0.0  # how long a save usually takes
@@ -28,6 +29,7 @@ class Journal:
         self._scores: list[bytes] = []
         self._text: list[bytes] = []
         self._probed = NO_ROWS
+        self._notes: list[tuple[int, Note]] = []
         self._times = deque[float](maxlen=TIMED_CHANGES)  # of the latest changes
         self._silent_since = math.inf  # when the first changes were made since anything was saved
 
@@ -55,12 +57,25 @@ class Journal:
         """Write something to these jobs. Once that is saved, no other leader had them before this turn."""
         self._probed = np.concatenate([self._probed, jobs])
 
+    def note(self, job: int, note: Note) -> None:
+        """It is saved with this turn's rows."""
+        self._notes.append((job, note))
+
+    def count_runs(self, jobs: Array, counts: int | Array = 1) -> None:
+        """These jobs pay for so many runs that have no row."""
+        np.add.at(self._jobs.runs, jobs, counts)
+        for job in distinct(jobs).tolist():
+            key = self._leader_id + self._jobs.serial.item(job)
+            self.note(job, Note(rollouts_run={key: self._jobs.runs.item(job)}))
+
     def take(self, now: float) -> Changes | None:
         draws, jobs = self._draws, self._jobs
         aged = draws.aged.take(may_repeat=True)
         aged = aged.compress(draws.phase.take(aged) == OPEN)
         over = where((jobs.left == 0) & (jobs.stage == ACTIVE) & ~jobs.is_over)
-        if not (self._rows or len(aged) or len(over) or len(self._probed)):
+        notes = [(jobs.token.item(job), note) for job, note in self._notes if jobs.stage[job] == ACTIVE]
+        self._notes = []
+        if not (self._rows or len(aged) or len(over) or len(self._probed) or notes):
             return None
         jobs.is_over[over] = True
         ages = np.zeros(len(aged) + len(self._probed), AGE)
@@ -80,6 +95,7 @@ class Journal:
             jobs.token.take(np.concatenate([draws.job.take(aged), self._probed])),
             ages,
             jobs.token[over],
+            notes,
         )
         self._row_jobs, self._rows, self._scores, self._text, self._probed = [], [], [], [], NO_ROWS
         self._times.append(now)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from clippool.cell import evidence, slow, versions
+from clippool.cell import backups, evidence, limits, slow, versions
 from clippool.cell.columns import Array, where
 from clippool.cell.lengths import Running
 from clippool.cell.silence import LEASE_S
@@ -87,13 +87,11 @@ def slow_workers(state: State, job: int, now: float) -> list[str]:
 def waiting_for(state: State, job: int, now: float) -> str | None:
     jobs = state.jobs
     if jobs.stage[job] != ACTIVE or jobs.refusal[job] or not jobs.left[job]:
-        return jobs.refusal[job]  # type: ignore[no-any-return]
+        return jobs.refusal[job]
     if not _are_able(state, job, now).any() and (_are_live(state, now) & state.workers.is_refused).any():
         return "a worker whose function is marked @clippool.rollout: this scheduler runs no other"
     if awaited := versions.awaited(state, job, _are_live(state, now)):
         return awaited
     if jobs.is_out[job]:
         return "a rollout that succeeds: the latest ones have all failed, so it runs only trials"
-    if jobs.max_running[job] <= jobs.busy[job] < jobs.left[job]:
-        return f"room under its max_running of {jobs.max_running[job]}"
-    return None
+    return limits.awaited(state, job, now) or backups.awaited(state, job, now)

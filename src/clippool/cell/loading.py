@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import decks, goals, lengths, scores, versions
+from clippool.cell import backups, decks, families, goals, lengths, limits, scores, versions
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -14,7 +14,9 @@ from clippool.cell.tables import (
     ACTIVE,
     ALL_SAVED,
     CLAIMED,
+    JOB_MARKS,
     LISTED,
+    NO_SCORE,
     NO_SEAT,
     QUEUED,
     REMOVED,
@@ -28,8 +30,6 @@ from clippool.model.spec import Spec
 from clippool.wire.fleet import BRIEF, Brief
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
-NO_LIMIT = 2**40
-
 
 def refusal_of(spec: Spec) -> str | None:
     """What the job needs that a cell lacks."""
@@ -37,8 +37,6 @@ def refusal_of(spec: Spec) -> str | None:
         "shards with no rollouts_per_shard": not spec.planned_rollouts,
         f"over {MAX_SINGLE_ROLLOUTS:,} rollouts": spec.shards * (spec.most_rollouts or 0)
         > MAX_SINGLE_ROLLOUTS,
-        f"the redundancy {spec.redundancy}": spec.redundancy not in ("none", "hedge"),
-        "named limits": bool(spec.limits),
     }
     lacking = " and ".join(what for what, is_needed in needs.items() if is_needed)
     return f"a scheduler that supports {lacking}" if lacking else None
@@ -58,6 +56,9 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     state.must_match, jobs.is_over[job] = True, bool(jobs.refusal[job])  # so it is never said to be over
     if not jobs.refusal[job]:
         _describe(state, job, loaded)
+        jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
+        limits.describe(state, job, loaded)
+        backups.describe(state, job, loaded)
         group_of = spec.group_index()
         is_fresh = ~loaded.is_done
         is_fresh[loaded.draws.array["rollout"]] = False
@@ -90,8 +91,10 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.generation[job], jobs.unspared[job] = loaded.generation, 0
     jobs.size[job], jobs.per_shard[job] = spec.shards * per_shard, per_shard
     jobs.metrics[job] = len(names) or 1
-    jobs.max_running[job], jobs.max_attempts[job] = spec.max_running or NO_LIMIT, spec.max_attempts
-    jobs.deadline_s[job], jobs.cleanup_s[job] = spec.deadline_s, spec.cleanup_s or DEFAULT_CLEANUP_S
+    jobs.max_attempts[job], jobs.runs[job] = spec.max_attempts, 0
+    state.workers.has_scored[:, job % JOB_MARKS] = False
+    jobs.deadline_s[job] = max(spec.deadline_s, loaded.note.deadline_s)
+    jobs.cleanup_s[job] = spec.cleanup_s or DEFAULT_CLEANUP_S
     jobs.has_range[job], jobs.may_hedge[job] = bool(spec.first_range), spec.redundancy != "none"
     jobs.headline[job], jobs.first_metric[job] = (
         (names[0], sorted(names).index(names[0])) if names else ("", 0)
@@ -125,7 +128,7 @@ def _packed(spec: Spec, declared: dict[str, float] | None) -> bytes:
 
 
 def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: float) -> None:
-    """Each open draw is awaited. A rollout with no score gets one rerun, after its last open draw if any."""
+    """Each open draw is awaited. A rollout with no score and no open draw gets a rerun."""
     draws, table, is_real = state.draws, loaded.draws.array, ~loaded.is_void
     rollouts, stage, cause = table["rollout"], table["stage"], table["cause"]
     whose = (is_first := are_first(rollouts)).cumsum() - 1
@@ -137,8 +140,11 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
     failures, deaths, scored = (np.bincount(whose, one) for one in (is_failure, is_death, is_scored))
     is_short = (scored == 0) & ~loaded.is_done[rollouts[last]]
     opened = where(is_real & (stage == Stage.GRANTED.value))
-    heir = last.copy()  # by rollout: the draw whose end starts its rerun
-    heir[whose[opened]] = opened
+    best = np.where(loaded.is_done[rollouts[last]], 0, NO_SCORE).astype(np.uint32)
+    np.minimum.at(best, whose[is_scored], table["draw"][is_scored])
+    state.jobs.refusals[job] = np.count_nonzero(
+        (stage == Stage.DENIED.value) & (cause == Cause.RETRIED.value)
+    )
     is_waiting = is_short.copy()
     is_waiting[whose[opened]] = False
 
@@ -153,10 +159,12 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
     draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
     draws.phase[listed], draws.age[listed] = LISTED, loaded.ages_s[opened]
     draws.is_recorded[listed] = True  # the quick ones that began with them are not
-    draws.rerun[listed] = (following * (is_short[own] & (heir[own] == at)))[: len(opened)]
+    draws.rerun[listed] = following[: len(opened)]
     for name in "draw", "session", "generation":
         getattr(draws, name)[listed] = table[name][opened]
     state.occupy(listed, _workers_of(state, table["runner"][opened], loaded.draws, now))
+    if len(opened) > np.count_nonzero(is_short) - len(queued) or not is_short[whose[opened]].all():
+        families.adopt(state, listed, following[: len(opened)], best[whose[opened]])
     state.jobs.left[job] += len(rows)
     draws.queued.add(queued)
     if is_scored.any():

@@ -12,7 +12,7 @@ from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SESSION, OPE
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Do
 
-_FROM_TABLE = "generation", "group", "rerun", "failures", "deaths", "has_failed", "is_recorded"
+_FROM_TABLE = "generation", "group", "rerun", "failures", "deaths", "has_failed", "is_recorded", "family"
 
 
 def match(state: State, now: float) -> None:

@@ -17,7 +17,8 @@ from clippool.cell import ending
 from clippool.cell.columns import Array, where
 from clippool.cell.state import State
 from clippool.cell.strikes import STREAK
-from clippool.cell.tables import QUEUED
+from clippool.cell.tables import JOB_MARKS, NO_LIMIT, QUEUED
+from clippool.model.causes import Cause
 
 FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
 RETRIES_PER_DEADLINE = 30
@@ -31,6 +32,7 @@ SEPARATION = 6  # each death past the first divides by this the share of a worke
 TRIAL_LENGTHS, TRIAL_S = 4, 30.0  # a trial ends within so many times a failure's age, and so much more
 PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
 SEVERAL = -1
+FREE_REFUSALS, REFUSALS_PER_SCORE, MIN_WIDENING_S = 100, 4, 1.0
 
 
 def longest_wait_s(state: State, jobs: Array) -> Array:
@@ -45,6 +47,7 @@ def note_success(state: State, rows: Array, now: float) -> None:
     jobs.recovered_at[recovered] = jobs.rests_until[recovered] = now
     jobs.streak[job] = jobs.streak_worker[job] = jobs.handed_back[job] = jobs.is_out[job] = 0
     workers.streak[worker] = workers.is_failing[worker] = 0
+    workers.has_scored[worker, job % JOB_MARKS] = True
     state.strikes.clear(worker, job)
     jobs.failed_s[job] = workers.failed_s[worker] = np.inf
 
@@ -75,7 +78,7 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     wait_s *= is_first | (failures < most)  # a first failure may yet turn out to have begun a streak
     wait_s += jobs.cleanup_s[job] * (draws.is_busy[rows] & ~jobs.may_hedge[job])
     others_first_s = np.where(failures + 1 < most, OTHERS_FIRST_S, longest_wait_s(state, job))
-    is_rerun = draws.rerun[rows] > 0
+    is_rerun = ending.need_reruns(state, rows)
     reruns = ending.lose(state, rows, cause, now + wait_s)
     draws.shuns_until[reruns] = draws.at[reruns] + others_first_s[is_rerun]
     draws.is_charged[reruns] = ~is_excused[is_rerun]
@@ -137,8 +140,31 @@ def hand_back(state: State, rows: Array, now: float) -> None:
         np.minimum(retry_s, now - jobs.troubled_since[job] + PASS_S), longest_wait_s(state, job)
     )
     np.maximum.at(jobs.rests_until, job, now + rest_s * (jobs.handed_back[job] >= STREAK))
-    reruns = ending.deny(state, rows, now + retry_s)
+    np.add.at(jobs.refusals, job, 1)
+    own = job[is_over := _have_many_refusals(state)[job]]
+    pause_s = np.maximum(np.maximum(retry_s, 2 * draws.age[rows]), MIN_WIDENING_S)[is_over]
+    jobs.retry_s[own] = np.minimum(pause_s, longest_wait_s(state, own))
+    jobs.window[own], jobs.widening[own], jobs.widens_at[own] = jobs.busy[own], 1, now + jobs.retry_s[own]
+    reruns = ending.deny(state, rows, now + retry_s, Cause.RETRIED)
     draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
+
+
+def _have_many_refusals(state: State) -> Array:
+    jobs = state.jobs
+    return jobs.refusals > FREE_REFUSALS + jobs.size + REFUSALS_PER_SCORE * (jobs.size - jobs.left)
+
+
+def widen_windows(state: State, now: float) -> None:
+    """Each draw that is handed back leaves a row. After too many, a job runs only what its service took.
+
+    That *window* grows by 1, 2, 4 and so on, for as long as none is handed back.
+    """
+    jobs = state.jobs
+    if len(due := where(jobs.widens_at <= now)):
+        jobs.window[due], jobs.widens_at[due] = jobs.window[due] + jobs.widening[due], now + jobs.retry_s[due]
+        jobs.widening[due] *= 2
+        due = due[(jobs.window[due] > jobs.size[due]) | ~_have_many_refusals(state)[due]]
+        jobs.window[due], jobs.widens_at[due] = NO_LIMIT, np.inf
 
 
 def due_reruns(state: State, now: float) -> Array:

@@ -11,7 +11,7 @@ from clippool.cell.frames import Frames
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, CLAIMED, LISTED, NO_SEAT, OPEN, UNREAD
 from clippool.model.draws import Runner
-from clippool.model.spec import JOB_ID
+from clippool.model.spec import JOB_ID, key_of
 from clippool.wire import fleet
 from clippool.wire.fleet import MAX_SEATS, Hello
 
@@ -40,6 +40,7 @@ def greet(state: State, links: Array, frames: Frames, hellos: Mapping[int, Hello
             state.returned_s = state.listened_s
         workers.link[worker], workers.session[worker], workers.info[worker] = link, session, info
         workers.is_linked[worker], state.link_rows[link], greeted[worker] = True, worker, hellos[at]
+        workers.zone[worker] = key_of(info.zone)
         workers.is_refused[worker] = info.form != "rollout"
         state.eligibility.add_worker(worker)
     if greeted:

@@ -50,13 +50,16 @@ class Shares:
         self._state, self.is_stale = state, True
         self._by_age = self._by_size = self._owners = self._turns = NO_ROWS
 
-    def split(self, supply: Array, count: int) -> tuple[Array, Array, Array]:
-        """`supply` is by job. Returns some jobs, their seats, and whether each goes ahead for its size."""
+    def split(self, supply: Array, count: int, among: Array | bool = True) -> tuple[Array, Array, Array]:
+        """Returns some jobs, their seats, and whether each goes ahead for its size.
+
+        The arrays are by job. `among` has those whose draws count as their owners' holdings.
+        """
         state, jobs, owners = self._state, self._state.jobs, len(self._state.eligibility.owners)
         self._sort(owners)
         ready = self._by_age.compress(supply[self._by_age] > 0)
         owner, wanted = jobs.owner[ready], supply[ready]
-        holds = totals(jobs.owner, jobs.busy * (jobs.stage == ACTIVE), owners)
+        holds = totals(jobs.owner, jobs.busy * ((jobs.stage == ACTIVE) & among), owners)
         share = level(holds, totals(owner, wanted, owners), count, state.random.random())
         first, self._turns = self._turns, self._turns + share
 

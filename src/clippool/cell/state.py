@@ -14,8 +14,10 @@ from clippool.cell.tables import (
     UNREAD,
     Decks,
     DrawTable,
+    FamilyTable,
     Groups,
     JobTable,
+    LimitTable,
     Moments,
     Names,
     Seats,
@@ -30,11 +32,12 @@ class State:
     def __init__(self, leader_id: int, now: float, seed: int) -> None:
         self.leader_id, self.random = leader_id, np.random.default_rng(seed)
         self.draws, self.jobs, self.workers = DrawTable(), JobTable(), WorkerTable()
+        self.families, self.limits, self.began_at = FamilyTable(), LimitTable(), now
         self.seats, self.decks, self.names = Seats(), Decks(), Names()
         self.groups, self.moments, self.shards = Groups(), Moments(), Shards()
         self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
-        self.journal = Journal(self.draws, self.jobs, self.workers, now)
+        self.journal = Journal(self.draws, self.jobs, self.workers, leader_id)
         self.strikes = Strikes()
         self.job_rows = Index()  # by token
         self.worker_rows = Index()  # by key
@@ -131,3 +134,6 @@ class State:
             arena.size[job] = 0
         self.jobs.left[job] = self.jobs.undealt[job] = self.jobs.kept_back[job] = 0
         self.jobs.packs[job] = self.jobs.looks[job] = None
+        if self.families.count and len(own := where(self.families.job == job)):
+            self.draws.family[self.draws.job == job] = 0
+            self.families.free(own)

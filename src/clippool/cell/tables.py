@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from clippool.cell.columns import Arena, Array, Shortlist, Table, column
+from clippool.model.named_limits import MAX_JOB_LIMITS
 
 # A draw's phase says what the job's table and its worker have to do with it.
 FREE = 0
@@ -20,6 +21,12 @@ UNREAD = 1  # it awaits an `add` or a `remove`
 ACTIVE = 2
 REMOVED = 3
 
+# Why a family has copies. See `backups`
+REPLICA, RESERVE, HUNG, RACE, CHECK = range(1, 6)
+
+NO_LIMIT, NO_SCORE = 2**40, 2**32 - 1
+MAX_COPIES = 9
+JOB_MARKS = 256
 MIN_WORKERS = 3  # to tell which is the odd one
 NO_SEAT = NO_SESSION = -1
 ALL_SAVED = np.iinfo(np.intp).max
@@ -40,6 +47,7 @@ class DrawTable(Table):
     session = column(np.uint32)
     generation = column(np.uint32)
     at = column(np.float64)  # when it was granted, or when a queued one is due
+    family = column(np.intp)  # while it is open, if its rollout has copies
 
     # Its rollout's past, which passes to its rerun
     rerun = column(np.uint32)  # the number of the next draw, or 0 if the rollout needs none after this one
@@ -106,8 +114,11 @@ class JobTable(Table):
     headline = column(object, "")  # the name of its first metric
     first_metric = column(np.intp)  # and its place among the sorted ones
     max_running = column(np.intp)
+    limits = column(np.intp, 0, MAX_JOB_LIMITS)  # the rows of those that it names
+    copies = column(np.intp, 1)  # of each rollout
     max_attempts = column(np.intp)
     deadline_s = column(np.float64)
+    ends_at = column(np.float64, math.inf)  # its deadline
     cleanup_s = column(np.float64)
     has_range = column(bool)
     may_hedge = column(bool)  # a rollout may run again while its stopped draw cleans up
@@ -125,6 +136,12 @@ class JobTable(Table):
     is_pass_fail = column(bool, True)  # every score so far is 0 or 1
     unspared = column(np.intp)  # the value of `left` at which it was last found to need its overdue draws
 
+    is_seeded = column(bool)  # as far as is known
+    unplanned = column(np.intp)  # checks of that
+    unconfirmed = column(np.intp)  # so many more must agree before it may race
+    races = column(np.intp)  # that it may still begin
+
+    runs = column(np.intp)  # that have no row, since its latest `add`
     written = column(np.intp)  # the number of its last changes that had rows
     saved = column(np.intp)
     saving_since = column(np.float64)  # when it last had all saved, or saved some
@@ -136,6 +153,11 @@ class JobTable(Table):
     is_out = column(bool)  # in an outage: all of its draws seem to fail
     recovered_at = column(np.float64, -math.inf)
     handed_back = column(np.intp)  # since its last score
+    refusals = column(np.intp)  # all the draws that were handed back
+    window = column(np.intp, NO_LIMIT)  # how many may run, while those are too many
+    widening = column(np.intp)
+    widens_at = column(np.float64, math.inf)
+    retry_s = column(np.float64)
     troubled_since = column(np.float64)  # when that began, or its outage
     rests_until = column(np.float64, -math.inf)
 
@@ -147,6 +169,8 @@ class WorkerTable(Table):
     info = column(object, None)  # None until its `Hello`
     kind = column(np.intp)  # the same for all workers that may run the same jobs
     busy = column(np.intp)  # its draws that are
+
+    zone = column(np.uint64)  # its key
 
     link = column(np.uint64)
     is_linked = column(bool)  # its session goes on
@@ -191,6 +215,39 @@ class WorkerTable(Table):
     trial_at = column(np.float64, -math.inf)  # when its next one is due
     shards = column(np.float64)  # what its scores add up to
     failures = column(np.intp)
+    has_scored = column(bool, False, JOB_MARKS)  # by the last bits of a job's row
+
+
+class FamilyTable(Table):
+    """A row for each rollout that has copies. See `families`."""
+
+    job = column(np.intp)
+    rollout = column(np.uint32)
+    group = column(np.int16)
+    failures = column(np.int16)
+    deaths = column(np.int16)  # before it was founded
+    new_deaths = column(np.int16)
+    purpose = column(np.uint8)
+    first = column(np.uint32)  # the number of the draw that was last copied
+    next = column(np.uint32)  # and of the next one
+    open = column(np.intp)  # how many are
+    workers = column(np.intp, 0, MAX_COPIES)  # that have had one
+    wanted = column(np.intp)  # copies that are not granted yet
+    due_at = column(np.float64)
+    best = column(np.uint32, NO_SCORE)  # the lowest number that has scored
+    scores = column(object, b"")  # its scores, if this leader heard them
+    is_tallied = column(bool)
+    has_news = column(bool)  # a score, so the later draws are needless
+
+
+class LimitTable(Table):
+    """A row for each named limit that a job names."""
+
+    name = column(object, "")
+    allowed = column(np.intp)
+    lapses_at = column(np.float64, -math.inf)
+    full_at = column(np.float64, -math.inf)
+    shares = column(object, None)  # its own `Shares`
 
 
 class Seats(Arena):
@@ -222,6 +279,9 @@ class Groups(Arena):
     ripe_s = column(np.float32, math.inf)  # by this age nearly all have ended
     hung = column(np.intp)  # draws that got the declared score at a learnt limit, and may have been only slow
     was_waited_for = column(bool)
+    streak = column(np.intp)  # of those, since `count` last rose
+    streak_at = column(np.float64)  # when that began
+    streak_count = column(np.float32)  # and `count` then
     is_probed = column(bool)
 
 

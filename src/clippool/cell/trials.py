@@ -6,7 +6,7 @@ and a worker in each job that it fails.
 
 import numpy as np
 
-from clippool.cell import ending, retries, slow
+from clippool.cell import ending, limits, retries, slow
 from clippool.cell.columns import Array, where
 from clippool.cell.dealing import are_present, are_sound
 from clippool.cell.lengths import bins_of
@@ -48,16 +48,18 @@ def _begin(state: State, rows: Array, now: float) -> None:
     is_due[list(unfit)] = True
     is_due &= is_present & (workers.trial_at <= now)
     is_due[draws.worker[rows]] = False
-    has_room = (jobs.left > 0) & (jobs.busy < jobs.max_running) & (jobs.rests_until <= now)
+    has_room = (jobs.left > 0) & (jobs.rests_until <= now)
     has_room[draws.job[rows[jobs.is_out[draws.job[rows]]]]] = False
     matrix = state.eligibility.matrix
     for job in where(has_room & jobs.is_out)[:MAX_TRIALS].tolist():
-        if len(able := where(is_present & matrix[workers.kind, jobs.audience[job]])):
+        if limits.room(state)[job] and len(
+            able := where(is_present & matrix[workers.kind, jobs.audience[job]])
+        ):
             idle = able[workers.busy[able] < workers.slots[able]]
             _grant(state, job, worker := state.random.choice(idle if len(idle) else able), now)
             is_due[worker] = False
     for worker in state.random.permutation(where(is_due))[:MAX_TRIALS].tolist():
-        is_fit = has_room & (jobs.busy < jobs.max_running) & matrix[workers.kind[worker]][jobs.audience]
+        is_fit = has_room & (limits.room(state) > 0) & matrix[workers.kind[worker]][jobs.audience]
         fit = where(is_fit & ~jobs.is_out)
         if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
             begun = fit[jobs.left[fit] < jobs.size[fit]]  # these have lengths to go by, and are known to work
@@ -75,6 +77,7 @@ def _grant(state: State, job: int, worker: int, now: float) -> None:
     draws.group[rows] = jobs.spec[job].group_index()[rollout // jobs.per_shard[job]]
     draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
     state.occupy(rows, np.array([worker]))
+    state.journal.count_runs(draws.job[rows])
 
 
 def _are_quick(state: State, rows: Array) -> Array:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from clippool.cell import ending
+from clippool.cell import ending, limits
 from clippool.cell.columns import where
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, OPEN
@@ -37,7 +37,8 @@ def tidy(state: State) -> None:
             del state.worker_rows[key], state.journal.runners[key]
         state.seats.size[is_spent] = 0
         workers.free(where(is_spent))
-    for table in draws, jobs, workers:
+    limits.tidy(state)
+    for table in draws, jobs, workers, state.families:
         table.shrink()
     state.seats.fit(workers.capacity)
     state.seats.shrink()

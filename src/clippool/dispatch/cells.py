@@ -12,6 +12,8 @@ from clippool.dispatch import relayed
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.gate import Gate
 from clippool.dispatch.leader import Leader
+from clippool.dispatch.lending import Keepers
+from clippool.dispatch.loans import Allowance, Demand
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.relayed import Answers
@@ -43,7 +45,7 @@ class Cells(Operators):
         super().__init__(port, reducer.ports.random)
         self.gate = Gate(port, Credentials(reducer), self._random.getrandbits(64 - GATE_SHIFT))
         self.leaders: dict[str, Leader] = {}  # by task
-        self._reducer = reducer
+        self._reducer, self._keepers = reducer, Keepers(port, self._random)
         self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
         self._failed: set[str] = set()
         port.verdicts.on_change = self._on_verdicts
@@ -97,8 +99,7 @@ class Cells(Operators):
     def on_job(self, job: OpenJob) -> None:
         if job.entry and job.spec.task and (leader := self._leader_of(job.spec.task)):
             leader.jobs.on_open(job.entry, job.generation)
-            if job.versions:
-                leader.jobs.on_allowed(job.id, job.versions)
+            leader.jobs.on_loosened(job.id, job.versions, job.deadline_s)
 
     def on_closed(self, job: str) -> None:
         for leader in list(self.leaders.values()):
@@ -122,6 +123,11 @@ class Cells(Operators):
             return
         if isinstance(message, Answers):
             self.gate.on_answers(message)
+        elif isinstance(message, Demand):
+            self._keepers.hear(sender, message)
+        elif isinstance(message, Allowance):
+            if leader := self.leaders.get(message.task):
+                leader.on_allowance(message)
         elif leader := self._leader_of(message.task):
             leader.hear(sender, message)
 

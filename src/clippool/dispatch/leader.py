@@ -17,6 +17,8 @@ from clippool.cell.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.led_jobs import LedJobs
+from clippool.dispatch.lending import Borrower
+from clippool.dispatch.loans import Allowance
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.relayed import Answers, Frames
 from clippool.model.changes import Tokens
@@ -40,7 +42,7 @@ class Leader:
         self.cell = Cell(reducer.ports.random.getrandbits(62) + 1, port.now())
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
         self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change)
-        self.heard_at = port.now()
+        self._loans, self.heard_at = Borrower(task, self.cell, port), port.now()
         self._inbox, self._inbox_bytes = deque[Frames](), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
@@ -63,6 +65,9 @@ class Leader:
             self._inbox.append(frames)
             self._inbox_bytes += frames.size_bytes
             self._turn_soon()
+
+    def on_allowance(self, allowance: Allowance) -> None:
+        self._contain(partial(self._loans.hear, allowance))
 
     def set_verdicts(self, verdicts: Sequence[Verdict]) -> None:
         self._change(partial(self.cell.set_verdicts, verdicts))
@@ -106,6 +111,7 @@ class Leader:
         if changes := self.cell.turn(now):
             self._store.write(changes)
         self._answer(now)
+        self._loans.ask(now)
         self.jobs.look_up_unknown()
         for verdict in self.cell.take_convictions():
             self._port.verdicts.find((verdict.worker, verdict.team), verdict)

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import islice
 
+from msgspec.structs import replace
+
 from clippool.cell.interface import Scheduler
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.load_queue import LoadQueue
@@ -29,6 +31,7 @@ class _Job:
     generation: int | None = None  # that the cell has. None while it is being loaded
     fenced: int = 0  # times
     allowed: frozenset[str] = frozenset()  # versions of its task's code
+    deadline_s: float = 0  # if it was lengthened
 
 
 class LedJobs:
@@ -83,9 +86,10 @@ class LedJobs:
                 if self._may_load:
                     self._reducer.tasks.spawn(self._load(token, job))
 
-    def on_allowed(self, job_id: str, versions: frozenset[str]) -> None:
-        if (job := self._jobs.get(token := self._tokens.get(job_id, 0))) and not versions <= job.allowed:
-            job.allowed |= versions
+    def on_loosened(self, job_id: str, versions: frozenset[str], deadline_s: float) -> None:
+        job = self._jobs.get(token := self._tokens.get(job_id, 0))
+        if job and not (versions <= job.allowed and deadline_s <= job.deadline_s):
+            job.allowed, job.deadline_s = job.allowed | versions, max(job.deadline_s, deadline_s)
             if job.generation is not None:
                 self._reload(token, job)
 
@@ -133,7 +137,9 @@ class LedJobs:
             self._store.drop(token)
         elif self._jobs[token] is job:
             job.generation = loaded.generation
-            loaded = loaded._replace(allowed=job.allowed) if job.allowed else loaded
+            note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
+            elapsed_s = max(self._reducer.ports.clock.wall_ns() / 1e9 - loaded.accepted_ms / 1000, 0)
+            loaded = loaded._replace(allowed=job.allowed, note=note, elapsed_s=elapsed_s)
             self._change(partial(self._cell.add, loaded))
             if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
                 self._reload(token, job)

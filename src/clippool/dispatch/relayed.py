@@ -3,6 +3,7 @@
 import msgspec
 
 from clippool.cell.interface import TURN_S
+from clippool.dispatch.loans import Allowance, Demand
 from clippool.wire.fleet import Hello
 
 # A message ends once it has so many, and so does a leader's turn. A longer one could pass for its death.
@@ -36,4 +37,4 @@ class Answers(msgspec.Struct, array_like=True, tag=2, gc=False):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode = msgspec.msgpack.Decoder(Frames | Answers).decode
+decode = msgspec.msgpack.Decoder(Frames | Answers | Demand | Allowance).decode

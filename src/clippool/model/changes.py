@@ -1,12 +1,13 @@
 """What passes between a task's leader and the store: jobs as they were read, and changes to their draws."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.draws import Ages, DrawRows, Draws, Runner
+from clippool.model.note import Note
 from clippool.model.spec import Spec
 
 Tokens = NDArray[np.uint64]  # each is a `job_token`
@@ -33,6 +34,8 @@ class Loaded(NamedTuple):
     )  # the workers that its team has redone, which it is dealt to no more
     inherited: frozenset[str] = frozenset()  # the versions of the code whose scores it took over
     allowed: frozenset[str] = frozenset()  # the further versions that its team has allowed
+    note: Note = Note()  # the sum of its notes, with no failures
+    elapsed_s: float = 0  # since it was accepted
 
 
 class Changes(NamedTuple):
@@ -50,3 +53,4 @@ class Changes(NamedTuple):
     aged_jobs: Tokens  # by age
     ages: Ages  # of the running draws whose workers were just heard. 0 is that of one not heard to start
     over: Tokens  # these jobs await nothing more, so they may close
+    notes: Sequence[tuple[int, Note]] = ()  # each with its job's token

@@ -110,6 +110,7 @@ class Write(Message, tag=140):
     text: bytes
     ages: bytes  # as AGE. The greatest holds, but NaN makes a replica forget its own if any row is new to it
     runners: dict[int, bytes]  # each `packed`, since a replica has to read only those that are new to it
+    notes: dict[int, list[Note]] = {}  # by key. Each is taken with its job's part
 
 
 class Written(Message, tag=141):
@@ -141,6 +142,7 @@ class HeldDraws(msgspec.Struct, array_like=True, gc=False):
     others: Draws = Draws()  # every row but those first scores
     ages: bytes = b""  # as AGE, of the open draws whose ages it remembers
     sample: Draws = Draws()  # of the first scores, with no text
+    note: Note = Note()  # with no failures
 
 
 class Claimed(Message, tag=143):

@@ -40,7 +40,7 @@ def _promise(replica: Replica, key: int, epoch: int, version: int) -> HeldDraws:
 
 
 def _held(job: JobReplica, held: HeldDraws) -> HeldDraws:
-    table, draws = job.table, job.table.draws
+    table, draws, held.note = job.table, job.table.draws, job.notes.total([])
     if table.count and (layout := table.layout).per_shard:
         seen = table.seen()
         singles = by_rollout(layout, seen)[:1].any(axis=0)

@@ -25,6 +25,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.protocol.draws.backlog import Flags
 from clippool.protocol.draws.batches import HEAD
+from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import HeldDraws, Write
 from clippool.protocol.reports import values
@@ -114,6 +115,7 @@ class Reading:
             max((one.sample for one in self._held), key=lambda sample: len(sample.rows)),
             frozenset(kept_out(self._redos)),
             inherited=frozenset(entry.versions),
+            note=add_up([one.note for one in self._held]),
         )
 
     def _ages_of(self, draws: Draws) -> NDArray[np.float32]:

@@ -96,6 +96,8 @@ def take_write(replica: Replica, write: Write, now: float) -> Written:
         _judge_missing(replica, heads, are_missing, write.version, outcomes)
     for key in _place(state, write, admitted, outcomes, now):
         replica.out.changed[key] = state.jobs[key]
+    if write.notes:
+        has_news |= np.isin(heads["key"], np.fromiter(write.notes, np.uint64))
     are_logged = (outcomes == int(Outcome.TAKEN)) & (has_news | (heads["rows"] > 0))
     if are_logged.any():
         replica.out.records.append(_for_the_log(write, heads, are_logged))
@@ -194,6 +196,9 @@ def _place(state: State, write: Write, admitted: list[Found], outcomes: Outcomes
         state.runners.add(runners)
     for found in admitted:
         found = found.where(placings["status"].take(found.places) == PLACED)
+        for key in write.notes.keys() & found.heads["key"].tolist() if write.notes else ():
+            for note in write.notes[key]:
+                state.jobs[key].take_note(note, now)
         woken += _note_placed(state, found, placings.take(found.places), now)
     return woken
 
@@ -226,4 +231,5 @@ def _for_the_log(write: Write, heads: Heads, are_logged: Flags) -> Write:
         ]
     (heads := heads.compress(are_logged))["ages"] = 0
     rows, scores, text = columns
-    return Write(write.version, heads.tobytes(), rows, scores, text, b"", write.runners if rows else {})
+    runners = write.runners if rows else {}
+    return Write(write.version, heads.tobytes(), rows, scores, text, b"", runners, notes=write.notes)

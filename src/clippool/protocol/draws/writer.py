@@ -6,6 +6,7 @@ that has changed since. So a replica that takes a job's ages also has its scores
 Ages are kept until they are saved too. Rows that must go without them make the replicas forget the old ones.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import filterfalse
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 
 from clippool.model.changes import Changes, Tokens
 from clippool.model.draws import AGE, draw_keys
+from clippool.model.note import Note
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog, Flags
 from clippool.protocol.draws.batches import HEAD, Outcome
@@ -76,6 +78,7 @@ class Writer:
         self._backlog, self._runners = Backlog(), dict[int, bytes]()
         self._ages, self._aged = np.zeros(0, AGE), np.zeros(0, np.intp)
         self._age_numbers = np.zeros(0, np.intp)  # each is needed until these changes of its job are saved
+        self._notes: list[tuple[int, int, Note]] = []  # each with its job's handle and its changes' number
         self._number = self._serial = self._claims = 0
         self._routes: Routes | None = None
 
@@ -96,6 +99,7 @@ class Writer:
             self._free.append(handle)
             self._backlog = self._backlog.only(self._backlog.handles != handle)
             self._keep_ages(self._aged != handle)
+            self._notes = [one for one in self._notes if one[0] != handle]
 
     def write(self, changes: Changes) -> None:
         """Of jobs that it has."""
@@ -116,6 +120,7 @@ class Writer:
         self._aged = np.concatenate([self._aged, self._handles_of(changes.aged_jobs)])
         self._age_numbers = np.concatenate([self._age_numbers, np.full(len(changes.ages), changes.number)])
         np.minimum.at(self._jobs["over_in"], self._handles_of(changes.over), changes.number)
+        self._notes += [(self._handles[token], changes.number, note) for token, note in changes.notes]
 
     def _handles_of(self, tokens: Tokens) -> Ints:
         if self._index is None:
@@ -142,6 +147,7 @@ class Writer:
     def _are_unsaved(self) -> Flags:
         are_unsaved: Flags = (self._jobs["over_in"] != NOT_OVER) & (self._jobs["claim"] > 0)
         are_unsaved[self._backlog.handles] = are_unsaved[self._aged] = True
+        are_unsaved[[handle for handle, _, _ in self._notes]] = True
         return are_unsaved
 
     def has_unsaved(self) -> bool:
@@ -184,6 +190,8 @@ class Writer:
         heads["rows"] = np.bincount(places.take(backlog.handles.take(rows)), minlength=len(heads))
         heads["ages"] = np.bincount(places.take(self._aged.take(aged)), minlength=len(heads))
         writes, parts, sizes = self._routes.split(heads, backlog.take(rows), ages, self._runners)
+        if self._notes:
+            self._add_notes(writes, are_in)
 
         self._serial += 1
         jobs["failures"][handles] += jobs["batch"].take(handles) > 0  # the last try timed out
@@ -193,6 +201,15 @@ class Writer:
         return Batch(
             self._serial, handles, claims, through.take(handles), writes, parts, needed, sizes - needed
         )
+
+    def _add_notes(self, writes: dict[str, Write], are_in: Flags) -> None:
+        """They only add to what is known, so they may go early. A replica skips those of others' jobs."""
+        notes = defaultdict[int, list[Note]](list)
+        for handle, _, note in self._notes:
+            if are_in[handle]:
+                notes[self._jobs["head"]["key"].item(handle)].append(note)
+        for write in writes.values():
+            write.notes = dict(notes)
 
     def _waits_s(self, handles: Ints, first_s: float, most_s: float) -> NDArray[np.float64]:
         waits_s: NDArray[np.float64] = first_s * 2.0 ** self._jobs["failures"].take(handles).clip(max=10)
@@ -232,6 +249,7 @@ class Writer:
         jobs["batch"][latest] = jobs["due_at"][latest] = jobs["failures"][latest] = 0
         self._backlog = self._backlog.only(self._backlog.numbers > jobs["saved"].take(self._backlog.handles))
         self._keep_ages(self._age_numbers > jobs["saved"].take(self._aged))
+        self._notes = [one for one in self._notes if one[1] > jobs["saved"][one[0]]]
         tokens, through = jobs["token"].take(handles.compress(are_new)), through.compress(are_new)
         return [(tokens.compress(through == number), number) for number in sorted(set(through.tolist()))]
 

@@ -1,0 +1,121 @@
+"""When a running draw gets a copy, and when a copy's score ends the draws before it.
+
+| Purpose | The copy is of | It counts |
+|---|---|---|
+| REPLICA | Every draw, under `replicate` | If the draws before it are lost |
+| RESERVE | A young draw whose worker has missed a beat, in the job's last wave | Likewise |
+| HUNG | A draw that outlasts half of the deadline, and others by far | Or just before the deadline |
+| RACE | One of the last draws of a `seeded` job, which outlasts the others | If it ends first |
+| CHECK | A finished rollout of a `seeded` job | Never. It must give the same scores |
+
+A race stops its loser, so races alone would never show that a job is not seeded. They wait for the checks.
+A draw that a later one overtakes is saved as `overdue`, which shows if the job then proves not to be seeded.
+"""
+
+import numpy as np
+
+from clippool.cell import copies, ending
+from clippool.cell.columns import Array, grouped, ranks, totals, where
+from clippool.cell.lengths import Running
+from clippool.cell.state import State
+from clippool.cell.tables import CHECK, HUNG, NO_SCORE, OPEN, RACE, RESERVE
+from clippool.model.causes import Cause
+from clippool.model.changes import Loaded
+from clippool.wire.fleet import Do
+from clippool.wire.work import MAX_BEAT_S
+
+MAX_CHECKS, CHECKED_SHARE = 16, 0.125  # of a seeded job's rollouts. Up to as many again are spare
+RACED_SHARE, RACED_SHARDS = 0.03, 4
+MISSED_BEAT_S = 1.5 * MAX_BEAT_S
+YOUNG_S = 15.0  # beside a longer draw, the wait for a silent worker is not worth a false alarm
+LAST_CALL_S, LAST_CALL_SHARE = 2.0, 0.1  # before the deadline, or of it
+
+
+def describe(state: State, job: int, loaded: Loaded) -> None:
+    jobs, spec = state.jobs, loaded.spec
+    jobs.copies[job], jobs.is_seeded[job] = spec.policy.copies, spec.seeded
+    checks = min(MAX_CHECKS, int(CHECKED_SHARE * jobs.size[job])) * (
+        jobs.is_seeded[job] & jobs.may_hedge[job]
+    )
+    jobs.unconfirmed[job], jobs.unplanned[job] = checks, checks + min(jobs.per_shard[job], checks)
+    jobs.races[job] = max(RACED_SHARE * jobs.size[job], RACED_SHARDS * jobs.per_shard[job])
+
+
+def _may_race(state: State) -> Array:
+    jobs = state.jobs
+    return jobs.is_seeded & jobs.may_hedge & (jobs.unconfirmed <= 0) & (jobs.undealt == jobs.kept_back)
+
+
+def _are_missing(state: State) -> Array:
+    return state.workers.listened_s < state.listened_s - state.lag_s - MISSED_BEAT_S
+
+
+def review(state: State, running: Running, now: float) -> None:
+    """Asks for copies."""
+    draws, jobs, is_missing = state.draws, state.jobs, _are_missing(state) & (state.workers.busy > 0)
+    is_late = now > jobs.ends_at - jobs.deadline_s / 2
+    may_race = _may_race(state) & (jobs.races > 0)
+    if not (is_missing.any() or is_late.any() or may_race.any()):
+        return
+    at = where(draws.phase.take(running.rows) == OPEN)
+    rows, age_s, p99_s = running.rows[at], running.age_s[at], state.groups.p99_s[running.group[at]]
+    job = draws.job[rows]
+    is_young = (age_s < YOUNG_S) & (draws.deaths[rows] == 0)  # or its copy might kill another worker
+    is_last_wave = jobs.may_hedge & (jobs.left - jobs.kept_back <= 2 * jobs.busy) & (jobs.copies == 1)
+    copies.ask(state, rows[is_missing[running.worker[at]] & is_last_wave[job] & is_young], RESERVE)
+    copies.ask(state, rows[jobs.may_hedge[job] & _are_hung(state, rows)], HUNG)
+    at = where(may_race[job] & (age_s > p99_s) & (state.families.purpose[draws.family[rows]] == 0))
+    at = at[np.lexsort((-age_s[at], job[at]))]
+    raced = copies.ask(state, rows[at[ranks(job[at]) < jobs.races[job[at]]]], RACE)
+    np.subtract.at(jobs.races, draws.job[raced], 1)
+
+
+def _are_hung(state: State, rows: Array) -> Array:
+    draws, p99_s = state.draws, state.groups.p99_s[state.group_rows(rows)]
+    return draws.age[rows] > np.maximum(state.jobs.deadline_s[draws.job[rows]] / 2, 2 * p99_s)
+
+
+def awaited(state: State, job: int, now: float) -> str | None:
+    """For `progress.waiting_for`."""
+    draws, jobs = state.draws, state.jobs
+    if now < jobs.ends_at[job] - jobs.deadline_s[job] / 2:
+        return None
+    rows = where((draws.job == job) & (draws.phase == OPEN))
+    if not len(rows := rows[_are_hung(state, rows)]):
+        return None
+    row = rows[draws.age[rows].argmax()]
+    shard, name = draws.rollout[row] // jobs.per_shard[job], state.workers.info[draws.worker[row]].name
+    return f"shard {shard}, which may be hung: a rollout of it has run for {draws.age[row]:.0f} s on {name}"
+
+
+def settle(state: State, now: float) -> None:
+    """Stops the draws that can no longer count, or are no longer needed."""
+    draws, jobs, families = state.draws, state.jobs, state.families
+    job, is_check, has_score = families.job, families.purpose == CHECK, families.best != NO_SCORE
+    last_call_s = np.minimum(LAST_CALL_S + 2 * state.journal.save_s, LAST_CALL_SHARE * jobs.deadline_s)
+    is_decided = has_score & ~is_check & (_may_race(state) | (now > jobs.ends_at - last_call_s))[job]
+    checks = totals(job, families.open * is_check, jobs.capacity)
+    needs_checks = jobs.is_seeded & (jobs.unconfirmed > 0) & (jobs.left > checks)
+    jobs.unplanned[~needs_checks] = 0
+    is_spare = is_check & ~needs_checks[job]
+    families.free(where(is_spare & (families.open == 0)))
+    is_recalled = (families.purpose == RESERVE) & ~_are_missing(state)[families.workers[:, 0]]
+    is_touched = (families.has_news & ~is_check | is_decided | is_spare | is_recalled) & (families.open > 0)
+    if not is_touched.any():
+        return
+    rows = where(is_touched.take(draws.family))
+    rows = grouped(rows, draws.family[rows])
+    family, number = draws.family[rows], draws.draw[rows]
+    is_heard = np.zeros(families.capacity, bool)  # the draw that a reserve was for is still open
+    is_heard[family[is_recalled[family] & (number == families.first[family])]] = True
+    families.has_news[:], families.wanted[is_heard], families.purpose[is_recalled] = False, 0, 0
+    is_needless = (number > families.best[family]) | is_heard[family] & (number > families.first[family])
+    is_overtaken = is_decided[family] & ~is_needless
+    _stop(state, rows[is_needless], Cause.PREEMPTED, now)
+    _stop(state, rows[is_overtaken], Cause.OVERDUE, now)
+
+
+def _stop(state: State, rows: Array, cause: Cause, now: float) -> None:
+    is_unsent = state.draws.owed[rows] == Do.GRANT.value
+    ending.deny(state, rows[is_unsent], now)
+    ending.lose(state, rows[~is_unsent], cause, now)

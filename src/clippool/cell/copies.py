@@ -1,0 +1,112 @@
+"""Deals the copies that families want. They go before a job's deck, and away from each other."""
+
+import numpy as np
+
+from clippool.cell import families as kin
+from clippool.cell.columns import NO_ROWS, Array, grouped, ranks, totals, where
+from clippool.cell.state import State
+from clippool.cell.tables import NO_SCORE, REPLICA
+
+ROUNDS, IDLE_ROUNDS = 16, 5  # of pairing seats with families at random: in all, and in a row with no fit
+PASS_S = 0.1  # a copy that fits no seat lets other work go first for this long
+
+
+def ask(state: State, rows: Array, purpose: int = REPLICA) -> Array:
+    """Want a copy of each of these open draws that has none, once for each purpose. Returns those draws."""
+    families, rows = state.families, rows[state.draws.rerun[rows] > 0]
+    family = kin.found(state, rows)
+    is_alone = (families.open[family] + families.wanted[family] == 1) & (families.best[family] == NO_SCORE)
+    is_alone &= families.purpose[family] != purpose
+    family, rows = family[is_alone], rows[is_alone]
+    families.purpose[family], families.wanted[family], families.first[family] = (
+        purpose,
+        1,
+        state.draws.draw[rows],
+    )
+    return rows
+
+
+def _due(state: State, now: float) -> Array:
+    families = state.families
+    return where((families.wanted > 0) & (families.due_at <= now) & (state.jobs.left.take(families.job) > 0))
+
+
+def wanted(state: State, now: float) -> Array:
+    """By job."""
+    due = _due(state, now)
+    return totals(state.families.job[due], state.families.wanted[due], state.jobs.capacity)
+
+
+class Spread:
+    """By job: how many of the sound workers may run it, and in how many zones."""
+
+    def __init__(self, state: State, is_sound: Array) -> None:
+        workers, matrix, sound = state.workers, state.eligibility.matrix, where(is_sound)
+        zones, zone = np.unique(workers.zone[sound], return_inverse=True)
+        counts = np.bincount(workers.kind[sound] * len(zones) + zone, minlength=len(matrix) * len(zones))
+        counts = matrix.T @ counts.reshape(len(matrix), len(zones))
+        self.workers = counts.sum(1).take(state.jobs.audience)
+        self.zones = np.count_nonzero(counts, 1).take(state.jobs.audience) * (state.jobs.copies > 1)
+        self.copies = np.minimum(state.jobs.copies, np.maximum(self.workers, 1))
+
+
+def place(state: State, job: Array, worker: Array, spread: Spread, now: float) -> tuple[Array, Array]:
+    """Of seats, which are grouped by job: each one's family or 0, and its rank in its job's deck or -1.
+
+    A seat may get neither. Under `replicate`, most are left for the copies of what is dealt now.
+    """
+    families, jobs, family = state.families, state.jobs, np.zeros(len(job), np.intp)
+    due, idle = _due(state, now), 0
+    due = due[np.isin(families.job[due], job)]
+    for _ in range(ROUNDS):
+        seats, due = state.random.permutation(where(family == 0)), due[families.wanted[due] > 0]
+        if idle == IDLE_ROUNDS or not (len(seats) and len(due)):
+            break
+        due = state.random.permutation(due)
+        seats, due = grouped(seats, job[seats]), grouped(due, families.job[due])
+        at = families.job[due].searchsorted(job[seats]) + ranks(job[seats])
+        is_paired = np.append(families.job[due], 0).take(at, mode="clip") == job[seats]
+        seats, own = seats[is_paired], due[at[is_paired]]
+        fits = _fit(state, own, worker[seats], spread)
+        seats, own, idle = seats[fits], own[fits], 0 if fits.any() else idle + 1
+        family[seats], families.workers[own, families.workers[own].argmin(1)] = own, worker[seats]
+        families.wanted[own] -= 1
+
+    rest, rank = where(family == 0), np.full(len(job), -1)
+    own, counts = job[rest], np.bincount(job[rest], minlength=jobs.capacity)
+    deck = jobs.undealt - jobs.kept_back
+    rank[rest] = np.where(ranks(own) < np.minimum(-(-counts // spread.copies), deck)[own], ranks(own), -1)
+    families.due_at[due[(counts > deck * spread.copies)[families.job[due]]]] = now + PASS_S
+    return family, rank
+
+
+def _fit(state: State, own: Array, worker: Array, spread: Spread) -> Array:
+    """A copy shares a zone only once every zone has one, and a worker only once every worker has."""
+    others, job, zone = state.families.workers[own], state.families.job[own], state.workers.zone
+    count, is_near = np.count_nonzero(others, 1), (zone[others] == zone[worker, None]) & (others > 0)
+    is_apart = ~(others == worker[:, None]).any(1) & ((count >= spread.zones[job]) | ~is_near.any(1))
+    return is_apart | (count >= spread.workers[job])
+
+
+def join(state: State, family: Array) -> Array:
+    """Returns a new draw of each family. Copies are no evidence on workers, since others' ends stop them."""
+    draws, families = state.draws, state.families
+    if not len(family):
+        return NO_ROWS
+    rows, order = draws.add(len(family)), family.argsort(kind="stable")
+    for name in kin.INHERITED:
+        getattr(draws, name)[rows] = getattr(families, name)[family]
+    draws.family[rows], draws.has_failed[rows], draws.is_recorded[rows] = family, True, True
+    draws.draw[rows[order]] = families.next[family[order]] + ranks(family[order])
+    np.add.at(families.next, family, 1)
+    np.add.at(families.open, family, 1)
+    np.add.at(state.jobs.left, families.job[family], 1)
+    return rows
+
+
+def replicate(state: State, rows: Array, spread: Spread) -> None:
+    """These draws were just granted. A rollout that has failed, or may kill its worker, runs alone."""
+    draws, more = state.draws, spread.copies.take(state.draws.job[rows]) - 1
+    more *= (draws.family[rows] == 0) & ~draws.has_failed[rows] & (draws.deaths[rows] == 0)
+    family = kin.found(state, rows[more > 0])
+    state.families.purpose[family], state.families.wanted[family] = REPLICA, more[more > 0]

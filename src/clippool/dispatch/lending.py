@@ -1,0 +1,90 @@
+"""Carries the `loans` of named limits between leaders and keepers. A keeper is where its name hashes."""
+
+import math
+from dataclasses import dataclass
+from random import Random
+
+from clippool.cell.cell import Cell
+from clippool.cell.limits import Use
+from clippool.dispatch import relayed
+from clippool.dispatch.loans import GATHER_S, LOAN_S, UNLIMITED, Allowance, Demand, Keeper, Loan
+from clippool.dispatch.port import SchedulingPort
+
+ASK_EVERY_S, READ_EVERY_S = 0.09, 0.5
+
+
+@dataclass(slots=True)
+class _Route:
+    loan: Loan
+    keeper: str | None
+    since: float  # when it became the keeper, at the latest
+    used_at: float
+
+
+class Borrower:
+    """One leader's loans."""
+
+    def __init__(self, task: str, cell: Cell, port: SchedulingPort) -> None:
+        self._task, self._cell, self._port, self._ask_at = task, cell, port, -math.inf
+        self._routes: dict[str, _Route] = {}  # by limit
+
+    def ask(self, now: float) -> None:
+        """Call it every turn. A limit that no job names any more is given back, and then forgotten."""
+        if now < self._ask_at:
+            return
+        uses, places, self._ask_at = self._cell.limit_uses(now), self._port.places, now + ASK_EVERY_S
+        for name in sorted(uses.keys() | self._routes.keys()):
+            keeper = places.keeper_of(name)
+            route = self._routes.setdefault(name, _Route(Loan(), keeper, places.moved_at, now))
+            if keeper != route.keeper:
+                route.keeper, route.since = keeper, now
+            running, wanted = uses.get(name, Use(0, 0))
+            demand = route.loan.demand(name, self._task, self._cell.leader_id, running, wanted, now)
+            demand.routed_s = now - route.since
+            if keeper:
+                self._port.send(keeper, relayed.encode(demand))
+            if name in uses:
+                route.used_at = now
+            elif now > route.used_at + 2 * LOAN_S:
+                del self._routes[name]
+
+    def hear(self, allowance: Allowance, now: float) -> None:
+        if allowance.leader == self._cell.leader_id and (route := self._routes.get(allowance.limit)):
+            route.loan.hear(allowance)
+            self._cell.allow(allowance.limit, route.loan.allowed, route.loan.lapses_at, now)
+
+
+class Keepers:
+    """Those of this reducer. They follow the limits' sizes in the ledger."""
+
+    def __init__(self, port: SchedulingPort, random: Random) -> None:
+        self._port, self._random = port, random
+        self._keepers: dict[str, Keeper] = {}
+        self._sizes: dict[str, int | None] | None = None
+        self._read_at = -math.inf
+
+    def hear(self, sender: str, demand: Demand) -> None:
+        port, name, now = self._port, demand.limit, self._port.now()
+        if port.places.keeper_of(name) != port.name:
+            return
+        if now >= self._read_at:
+            self._keepers = {name: one for name, one in self._keepers.items() if not one.is_idle(now)}
+            self._sizes = self._sizes if now < self._read_at + LOAN_S else None
+            self._read_at = math.inf
+            port.spawn(self._read())
+        if not (keeper := self._keepers.get(name)):
+            keeper = self._keepers[name] = Keeper(
+                port.places.moved_at + GATHER_S, self._random.getrandbits(62)
+            )
+        size = None
+        if (
+            self._sizes is not None
+        ):  # one that was never set lets nothing run, since its name is likely a typo
+            size = UNLIMITED if (size := self._sizes.get(name, 0)) is None else size
+        port.send(sender, relayed.encode(keeper.answer(demand, size, now)))
+
+    async def _read(self) -> None:
+        try:
+            self._sizes = await self._port.limits(is_fresh=self._sizes is None)
+        finally:
+            self._read_at = self._port.now() + READ_EVERY_S
