@@ -3,6 +3,9 @@
  *
  * Each worker has one report, of generation 0, and a lower number is a lower attempt or an earlier stamp. A set of
  * reports or workers is a bit mask. That a step has one decision is taken from partition.pml.
+ *
+ * With ROWS, the rivals are a single rollout's sent rows. None is thinned, and every copy and promise brings them all.
+ * The winner goes with a redo whenever some rival is known, so a redone worker's saved row can never come to count.
  */
 
 #ifndef SLOTS
@@ -39,8 +42,10 @@ byte redone[REDOS + 1]; /* the workers that are outdated at each step */
 byte promised, offered; /* at the latest step: who has promised, and their winners */
 byte vouched, bar;      /* at replica 0's step: who has told it its winner, and the worst of those */
 byte restarts;
+byte condemned; /* the reports that were saved before their worker's redo */
+byte sound;     /* the winners that they lost to */
 bool is_over, is_unsure;
-hidden byte i, best_saved_counts, ended_never_counts;
+hidden byte i, best, best_saved_counts, ended_never_counts, redone_never_counts;
 
 inline take(n, reports) {
 #ifdef BUG_ENDED_MERGED
@@ -107,10 +112,23 @@ inline thin() {
 
 /* Unless all who promised had the winner, it goes with the redo to a quorum: all but `spared`. */
 inline carry(spared) {
+    best = BEST(offered, steps);
     for (i : 0 .. SLOTS - 1) {
-        if :: is_unsure && i != spared && step[i] == steps -> take(i, offered); sealed = sealed | BIT(i) :: else fi
+        if :: is_unsure && i != spared && step[i] == steps -> take(i, best); sealed = sealed | BIT(i) :: else fi
     }
     is_unsure = false
+}
+
+inline condemn(workers) {
+#ifdef ROWS
+    for (i : 0 .. WORKERS - 1) {
+        if
+        :: IS_QUORUM(votes[i]) && (workers & BIT(i)) -> condemned = condemned | BIT(i); sound = sound | BEST(offered, steps)
+        :: else
+        fi
+    }
+#endif
+    skip
 }
 
 inline close() {
@@ -120,19 +138,28 @@ inline close() {
             (!IS_QUORUM(votes[i]) || BEST(offered | BIT(i), steps) == BEST(offered, steps))
     }
     ended_never_counts = !(offered & ENDED(steps));
+#ifdef ROWS
+    redone_never_counts = !(BEST(offered, steps) & condemned) || (redone[steps] & sound) == sound;
+    assert(redone_never_counts);
+#endif
     assert(best_saved_counts); assert(ended_never_counts)
 }
 
 #define ON_REPORT(w) d_step { w < WORKERS && !is_over && !(sealed & BIT(_pid)) && !(ENDED(step[_pid]) & BIT(w)) -> \
     confirm(_pid, w % WORKERS) }
-/* A pull or a promise brings only the winner, and a seal does not stop it. */
-#define ON_COPY(m) d_step { m < SLOTS && !is_over -> learn(_pid, step[m % SLOTS]); take(_pid, winner[m % SLOTS]) }
+#ifdef ROWS
+#define SENT(n) held[n]
+#else
+#define SENT(n) winner[n]
+#endif
+/* A pull or a promise brings only a shard's winner, and a seal does not stop it. */
+#define ON_COPY(m) d_step { m < SLOTS && !is_over -> learn(_pid, step[m % SLOTS]); take(_pid, SENT(m % SLOTS)) }
 #define ON_WIPE(m) d_step { m < SLOTS && !is_over && restarts < RESTARTS -> recover(_pid, m) }
 /* A redo of the winner's worker makes all of the shard's reports void. */
 #define ON_REDO(workers) d_step { workers < BIT(WORKERS) && !is_over && steps < REDOS && IS_QUORUM(promised) && \
     !is_unsure -> \
     is_over = (BEST(offered, steps) & workers) != 0; \
-    redone[steps + 1] = redone[steps] | workers; steps++; promised = 0; offered = 0 }
+    condemn(workers); redone[steps + 1] = redone[steps] | workers; steps++; promised = 0; offered = 0 }
 
 #define ON_CARRY(m) d_step { !is_over && is_unsure && IS_QUORUM(promised) && \
     step[(m + 1) % 3] == steps && step[(m + 2) % 3] == steps -> carry(m) }
@@ -164,7 +191,15 @@ end:
 #if defined(THINS) && !defined(BUG_WINNER_NOT_CARRIED)
         is_unsure = is_unsure || (promised && offered != winner[_pid]);
 #endif
-        sealed = sealed | BIT(_pid); promised = promised | BIT(_pid); offered = BEST(offered | winner[_pid], steps) }
+#ifdef ROWS
+        offered = offered | held[_pid];
+#ifndef BUG_SENT_WINNER_NOT_CARRIED
+        is_unsure = offered != FIRST(offered);
+#endif
+#else
+        offered = BEST(offered | winner[_pid], steps);
+#endif
+        sealed = sealed | BIT(_pid); promised = promised | BIT(_pid) }
     od
 }
 

@@ -8,16 +8,24 @@ changes as it is copied, and replicas may pass rows to each other whatever they 
 
 A rollout is *complete* once one of its draws is SCORED and every earlier one is DENIED, LOST or void.
 That draw counts, and the LOST ones before it are the rollout's lost draws.
+
+A rollout that its team reports is one *sent row*. It is SCORED, or DENIED if it only lists the draws that
+were lost so far. Its `draw` is its attempt, its `epoch` and `session` hold its stamp, and its trace lists its
+lost draws. Of a rollout's sent scores, those that are not OUTDATED come first, then the lowest attempt, then
+the earliest stamp. A table keeps the rivals, since a redo may change that order. A reader gets the best
+score, then the longest pending list, and then a leader's rows, which have no say beside that score.
+`proofs/rivals.pml` is the model, and `protocol.reports.draws.sent` makes and reads such rows.
 """
 
 import hashlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from enum import IntEnum
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.provenance import Provenance
 from clippool.model.spec import key_of
 from clippool.model.text_spans import gather_text
 
@@ -29,6 +37,17 @@ class Stage(IntEnum):
     DENIED = 2  # it never began, and never will
     LOST = 3
     SCORED = 4
+
+
+class Sent(IntEnum):
+    """The bits of a sent row's `suspect`."""
+
+    CONFLICTING = 1  # other scores were reported for its rollout too
+    TOLD = 2  # its sender listed its lost draws, even if as none
+    AVERAGED = 4  # it came from a whole report, and its scores are that report's means
+    OUTDATED = 8  # it is of an earlier generation than its worker's redo
+    DETAILED = 16  # its trace starts with a report's `sample`, and each metric's share of the sum of squares
+    ROW = 32
 
 
 DRAW = np.dtype(
@@ -45,7 +64,7 @@ DRAW = np.dtype(
         ("stage", "u1"),
         ("cause", "u1"),  # a `model.causes.Cause`: why it was lost, or which declared score it has
         ("cut_short", "?"),  # as in `LostDraw`
-        ("suspect", "u1"),  # its place in `model.causes.SUSPICIONS`
+        ("suspect", "u1"),  # its place in `model.causes.SUSPICIONS`, or the bits of `Sent`
     ]
 )
 # How long an open draw is known to have run. Replicas keep these in memory, outside the log and the digest.
@@ -63,6 +82,15 @@ class Runner(msgspec.Struct, frozen=True, array_like=True, gc=False):
     token: str = ""  # the name of the token that it came with
     run_id: str = ""
     version: str = ""  # of the task's code
+    source: Provenance | None = None  # of sent rows, if it says more than a team can. It has no `uri`
+
+    @property
+    def workers(self) -> tuple[str, ...]:
+        """A rollout that came from a whole report may be any of that report's workers'."""
+        return (self.name, *self.source.others) if self.source else (self.name,)
+
+    def is_among(self, workers: Container[str]) -> bool:
+        return self.name in workers or (bool(self.source) and any(one in workers for one in self.workers))
 
     @property
     def packed(self) -> bytes:
@@ -125,6 +153,16 @@ def text_sizes(rows: DrawRows) -> NDArray[np.intp]:
     return sizes
 
 
+def are_sent(rows: DrawRows) -> NDArray[np.bool_]:
+    found: NDArray[np.bool_] = rows["suspect"] >= int(Sent.ROW)
+    return found
+
+
+def stamps_of_sent(rows: DrawRows) -> NDArray[np.uint64]:
+    stamps: NDArray[np.uint64] = rows["session"].astype(np.uint64) << np.uint64(32) | rows["epoch"]
+    return stamps
+
+
 def draw_keys(rows: DrawRows) -> NDArray[np.uint64]:
     """A number for each row of DRAW or AGE, which sorts them by rollout and then draw."""
     keys: NDArray[np.uint64] = rows["rollout"].astype(np.uint64) << np.uint64(32) | rows["draw"]
@@ -139,7 +177,7 @@ def winners(rows: DrawRows) -> NDArray[np.intp]:
 
 
 def merged(*sets: Draws) -> Draws:
-    """Of one job. Merging is commutative and idempotent."""
+    """Of one job's leaders. Merging is commutative and idempotent."""
     runners = {key: runner for one in sets for key, runner in one.runners.items()}
     columns = [(one.rows, one.scores, one.text) for one in sets]
     unlike = [one for at, one in enumerate(columns) if one not in columns[:at]]  # replicas mostly agree

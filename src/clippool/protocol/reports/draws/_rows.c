@@ -14,9 +14,11 @@
 #define MAX_METRICS 64
 #define MAX_CODE 64 /* of a cause or a suspicion */
 
-enum { GRANTED = 1, SCORED = 4 };                      /* as in `model.draws.Stage` */
-enum { STAGE = 7, SHORT = 8, HAS_LATER = 16 };         /* this and the next two are as in `table` */
-enum { FIRST = 1, LATER = 2 };
+enum { GRANTED = 1, DENIED = 2, SCORED = 4 };                       /* as in `model.draws.Stage` */
+enum { CONFLICTING = 1, AVERAGED = 4, OUTDATED = 8, SENT_ROW = 32 }; /* as in `model.draws.Sent` */
+enum { STAGE = 7, SHORT = 8, HAS_LATER = 16 };                      /* this and the next three are as in `table` */
+enum { IN_FIRST = 1, LINKED = 2, HAS_SCORE = 4, MAY_BE_SHORT = 8, HAS_LIST = 16 };
+enum { FIRST = 1, LATER = 2, SENT = 4 };
 enum { PLACED, MALFORMED, NO_MEMORY, SKIPPED };
 
 typedef struct PACKED { /* DRAW */
@@ -53,7 +55,8 @@ typedef struct PACKED {
     char scores[];
 } Cell;
 
-/* A draw after a rollout's first, followed by its cell. `next` counts from 1, and leads to lower draws. */
+/* A draw after a rollout's first, followed by its cell. `next` counts from 1, and leads to lower draws.
+   A rollout's sent rows have a list of their own, in no order. One of attempt 0 takes the first draw's place if that is free. */
 typedef struct PACKED {
     uint32_t draw, next;
 } Link;
@@ -65,13 +68,15 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    Py_ssize_t rollouts, metrics, count, open, changes, ends;
+    Py_ssize_t rollouts, metrics, count, sent, open, changes, ends;
     unsigned long long checksum;
     unsigned int top_epoch;
     uint8_t *marks; /* by rollout. This and the next three come with the first row */
     char *firsts;
     uint64_t *sums, *sizes; /* by block */
     uint32_t *latest;       /* by rollout: its highest later draw, as `Link.next`. It comes with the first of those */
+    uint8_t *sent_marks;    /* by rollout. This and the next come with the first sent row */
+    uint32_t *sent_links;   /* as `latest` */
     Heap later, text;
     double *ranges;
 } Rows;
@@ -88,6 +93,7 @@ static Cell *first_of(const Rows *self, uint32_t rollout) { return (Cell *)(self
 
 static int64_t size_bytes(const Rows *self) {
     size_t by_rollout = (self->marks ? 1 + cell_bytes(self) : 0) + (self->latest ? sizeof *self->latest : 0);
+    by_rollout += self->sent_marks ? 1 + (self->later.used ? sizeof *self->sent_links : 0) : 0;
     return self->rollouts * by_rollout + self->later.used + self->text.used;
 }
 
@@ -124,6 +130,13 @@ static int order_of(const Row *one, const Row *other) {
     return (one->seconds > other->seconds) - (one->seconds < other->seconds);
 }
 
+static Cell *link_sent(Rows *self, uint32_t rollout, uint32_t draw) {
+    uint32_t added = (self->later.used += link_bytes(self)) / link_bytes(self);
+    *link_at(self, added) = (Link){draw, self->sent_marks[rollout] & LINKED ? self->sent_links[rollout] : 0};
+    self->sent_links[rollout] = added, self->sent_marks[rollout] |= LINKED;
+    return (Cell *)(link_at(self, added) + 1);
+}
+
 /* NULL if the draw has no row, unless `may_add`. Its cell then has a stage of 0, and there must be room for it. */
 static Cell *find(Rows *self, uint32_t rollout, uint32_t draw, int may_add) {
     Cell *cell;
@@ -131,6 +144,10 @@ static Cell *find(Rows *self, uint32_t rollout, uint32_t draw, int may_add) {
         cell = first_of(self, rollout);
         if (self->marks[rollout] & STAGE)
             return cell;
+        if (may_add && self->sent_marks && self->sent_marks[rollout] & IN_FIRST) {
+            memcpy(link_sent(self, rollout, 0), cell, cell_bytes(self));
+            self->sent_marks[rollout] &= ~IN_FIRST;
+        }
         return may_add ? memset(cell, 0, sizeof *cell) : NULL;
     }
     Link *higher = NULL;
@@ -161,9 +178,25 @@ static int is_short(const Rows *self, const char *scores) {
     return found;
 }
 
+/* Into a cell that has a stage of 0, or else a row with `old_hash`. */
+static void store(Rows *self, Cell *cell, const Row *row, const char *scores, const char *text, uint64_t hash, uint64_t old_hash) {
+    size_t size = (size_t)row->uri_bytes + row->trace_bytes, block = row->rollout / BLOCK;
+    if (!cell->stage)
+        self->count++, self->sizes[block] += sizeof *row + score_bytes(self);
+    self->sizes[block] += size - text_of(cell), self->open += (row->stage == GRANTED) - (cell->stage == GRANTED);
+    uint32_t text_at = cell->text_at;
+    if (size > text_of(cell))
+        text_at = self->text.used, self->text.used += size;
+    memmove(self->text.data + text_at, text, size);
+    *cell = (Cell){row->runner,    row->epoch,       row->session, row->generation, text_at,    row->seconds,
+                   row->uri_bytes, row->trace_bytes, row->stage,   row->cut_short,  row->cause, row->suspect};
+    memmove(cell->scores, scores, score_bytes(self));
+    self->sums[block] += hash - old_hash, self->checksum += hash - old_hash;
+    self->changes++, self->ends += row->stage != GRANTED;
+}
+
 static void merge(Rows *self, Row row, const char *scores, const char *text) {
     Cell *cell = find(self, row.rollout, row.draw, 1);
-    size_t size = (size_t)row.uri_bytes + row.trace_bytes, block = row.rollout / BLOCK;
     if (row.stage == GRANTED)
         row.seconds = NAN;
     uint64_t hash = hash_of(self, &row, scores, text), old_hash = 0;
@@ -177,22 +210,116 @@ static void merge(Rows *self, Row row, const char *scores, const char *text) {
             return;
         if (row.stage == GRANTED && old.runner == row.runner && old.session == row.session)
             row.seconds = cell->seconds; /* the same grant keeps its age */
-    } else
-        self->count++, self->sizes[block] += sizeof row + score_bytes(self);
-    self->sizes[block] += size - text_of(cell), self->open += (row.stage == GRANTED) - (cell->stage == GRANTED);
-    uint32_t text_at = cell->text_at;
-    if (size > text_of(cell))
-        text_at = self->text.used, self->text.used += size;
-    memcpy(self->text.data + text_at, text, size);
-    *cell = (Cell){row.runner,    row.epoch,       row.session, row.generation, text_at,   row.seconds,
-                   row.uri_bytes, row.trace_bytes, row.stage,   row.cut_short,  row.cause, row.suspect};
-    memcpy(cell->scores, scores, score_bytes(self));
+    }
+    store(self, cell, &row, scores, text, hash, old_hash);
     if (!row.draw)
         self->marks[row.rollout] =
             (self->marks[row.rollout] & HAS_LATER) | row.stage | (row.stage == SCORED && is_short(self, scores) ? SHORT : 0);
-    self->sums[block] += hash - old_hash, self->checksum += hash - old_hash;
-    self->changes++, self->ends += row.stage != GRANTED;
     self->top_epoch = row.epoch > self->top_epoch ? row.epoch : self->top_epoch;
+}
+
+/* Sent rows */
+
+typedef struct {
+    Cell *cell; /* NULL past the last */
+    Link *link; /* NULL in the first draw's place */
+} Held;
+
+static Held next_sent(const Rows *self, uint32_t rollout, Held after) {
+    int marks = self->sent_marks ? self->sent_marks[rollout] : 0;
+    if (!after.cell && marks & IN_FIRST)
+        return (Held){first_of(self, rollout), NULL};
+    uint32_t at = after.link ? after.link->next : marks & LINKED ? self->sent_links[rollout] : 0;
+    return at ? (Held){(Cell *)(link_at(self, at) + 1), link_at(self, at)} : (Held){0};
+}
+
+#define EACH_SENT(one, rollout) for (Held one = next_sent(self, rollout, (Held){0}); one.cell; one = next_sent(self, rollout, one))
+#define COMPARE(a, b) if ((a) != (b)) return (a) < (b) ? -1 : 1
+
+static Row sent_row(Held one, uint32_t rollout) { return row_of(one.cell, rollout, one.link ? one.link->draw : 0, 0); }
+
+/* Below 0 if `one` comes first. */
+static int rank_of(const Row *one, const Row *other) {
+    COMPARE(one->suspect & OUTDATED, other->suspect & OUTDATED);
+    COMPARE(one->draw, other->draw);
+    COMPARE(one->session, other->session); /* the high half of the stamp */
+    COMPARE(one->epoch, other->epoch);
+    COMPARE(one->runner, other->runner);
+    return 0;
+}
+
+static Held best_sent(const Rows *self, uint32_t rollout, int stage) {
+    Held best = {0};
+    EACH_SENT(one, rollout) {
+        if (one.cell->stage != stage)
+            continue;
+        Row row = sent_row(one, rollout), other = best.cell ? sent_row(best, rollout) : row;
+        best = !best.cell || rank_of(&row, &other) < 0 ? one : best;
+    }
+    return best;
+}
+
+static int differs(const Rows *self, const Cell *cell, int flags, const char *scores) {
+    return (cell->suspect ^ flags) & AVERAGED || memcmp(cell->scores, scores, score_bytes(self));
+}
+
+static uint64_t unflagged_hash(const Rows *self, Row row, const char *scores, const char *text) {
+    row.suspect &= ~CONFLICTING;
+    return hash_of(self, &row, scores, text);
+}
+
+/* Returns whether its scores differ from those that counted. Of rivals whose order no redo can change, it keeps the best. */
+static int merge_sent(Rows *self, Row row, const char *scores, const char *text) {
+    Held alike = {0}, best = row.stage == SCORED ? best_sent(self, row.rollout, SCORED) : alike;
+    int conflicts = best.cell && differs(self, best.cell, row.suspect, scores);
+    uint8_t *marks = self->sent_marks + row.rollout;
+    uint64_t old_hash = 0;
+    EACH_SENT(one, row.rollout)
+        if (one.cell->stage == row.stage && one.cell->runner == row.runner && !((one.cell->suspect ^ row.suspect) & OUTDATED))
+            alike = one;
+    if (alike.cell) {
+        Row old = sent_row(alike, row.rollout);
+        const char *old_scores = alike.cell->scores, *old_text = self->text.data + alike.cell->text_at;
+        int flag = (old.suspect | row.suspect) & CONFLICTING, rank = rank_of(&row, &old);
+        flag |= differs(self, alike.cell, row.suspect, scores) ? CONFLICTING : 0;
+        if (rank > 0 || (!rank && unflagged_hash(self, row, scores, text) <= unflagged_hash(self, old, old_scores, old_text))) {
+            if (flag == (old.suspect & CONFLICTING))
+                return conflicts;
+            row = old, scores = old_scores, text = old_text;
+        }
+        row.suspect |= flag, old_hash = hash_of(self, &old, old_scores, old_text);
+        if (alike.link) /* or else both have attempt 0 */
+            alike.link->draw = row.draw;
+    } else {
+        int is_first = !row.draw && !(self->marks[row.rollout] & STAGE) && !(*marks & IN_FIRST);
+        alike.cell = memset(is_first ? first_of(self, row.rollout) : link_sent(self, row.rollout, row.draw), 0, sizeof(Cell));
+        *marks |= is_first ? IN_FIRST : 0, self->sent++;
+    }
+    *marks |= row.stage != SCORED ? HAS_LIST : is_short(self, scores) ? HAS_SCORE | MAY_BE_SHORT : HAS_SCORE;
+    store(self, alike.cell, &row, scores, text, hash_of(self, &row, scores, text), old_hash);
+    return conflicts;
+}
+
+static PyObject *forget_sent(Rows *self, PyObject *arguments) {
+    const char *numbers;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(arguments, "y#", &numbers, &size))
+        return NULL;
+    for (Py_ssize_t at = 0; self->sent_marks && at + 4 <= size; at += 4) {
+        uint32_t rollout;
+        memcpy(&rollout, numbers + at, 4);
+        if (rollout >= self->rollouts)
+            return PyErr_Format(PyExc_ValueError, "these are not rollouts of this table");
+        EACH_SENT(one, rollout) {
+            Row row = sent_row(one, rollout);
+            uint64_t hash = hash_of(self, &row, one.cell->scores, self->text.data + one.cell->text_at);
+            self->sums[rollout / BLOCK] -= hash, self->checksum -= hash;
+            self->sizes[rollout / BLOCK] -= sizeof row + score_bytes(self) + text_of(one.cell);
+            self->count--, self->sent--, self->changes++;
+        }
+        self->sent_marks[rollout] = 0;
+    }
+    Py_RETURN_NONE;
 }
 
 static int reserve(Heap *heap, size_t more) {
@@ -206,16 +333,18 @@ static int reserve(Heap *heap, size_t more) {
 }
 
 static void release(Rows *self) {
-    void *held[] = {self->marks, self->firsts, self->sums, self->sizes, self->latest, self->later.data, self->text.data};
+    void *held[] = {self->marks,      self->firsts,    self->sums,       self->sizes,     self->latest,
+                    self->later.data, self->text.data, self->sent_marks, self->sent_links};
     for (size_t at = 0; at < sizeof held / sizeof *held; at++)
         PyMem_RawFree(held[at]);
     self->marks = NULL, self->firsts = NULL, self->sums = self->sizes = NULL, self->latest = NULL;
+    self->sent_marks = NULL, self->sent_links = NULL;
     self->later = self->text = (Heap){0};
-    self->count = self->open = self->checksum = 0;
+    self->count = self->sent = self->open = self->checksum = 0;
 }
 
 /* So that no row of a part can fail once one has been merged. */
-static int make_room(Rows *self, size_t later_rows, size_t text_bytes) {
+static int make_room(Rows *self, size_t rows, size_t later_rows, size_t sent_rows, size_t text_bytes) {
     if (!self->marks) {
         self->marks = PyMem_RawCalloc(self->rollouts, 1), self->firsts = PyMem_RawMalloc(self->rollouts * cell_bytes(self));
         self->sums = PyMem_RawCalloc(blocks(self), 8), self->sizes = PyMem_RawCalloc(blocks(self), 8);
@@ -224,7 +353,12 @@ static int make_room(Rows *self, size_t later_rows, size_t text_bytes) {
     }
     if (later_rows && !self->latest && !(self->latest = PyMem_RawMalloc(self->rollouts * sizeof *self->latest)))
         return 0;
-    return (!later_rows || reserve(&self->later, later_rows * link_bytes(self))) && reserve(&self->text, text_bytes);
+    if (sent_rows && !self->sent_links && !(self->sent_links = PyMem_RawMalloc(self->rollouts * sizeof *self->sent_links)))
+        return 0;
+    if (sent_rows && !self->sent_marks && !(self->sent_marks = PyMem_RawCalloc(self->rollouts, 1)))
+        return 0;
+    size_t links = self->sent_marks ? rows : later_rows;
+    return (!links || reserve(&self->later, links * link_bytes(self))) && reserve(&self->text, text_bytes);
 }
 
 typedef struct {
@@ -232,7 +366,8 @@ typedef struct {
     const char *scores, *text;
     const Age *ages;
     PyObject *runners;
-    int causes, suspicions;
+    int causes, suspicions, are_sent; /* the last is whether it may have sent rows */
+    char *conflicts;                  /* for each row, if wanted */
 } Columns;
 
 static int is_known(PyObject *runners, uint64_t runner) {
@@ -245,12 +380,18 @@ static int is_known(PyObject *runners, uint64_t runner) {
 }
 
 /* How many of the part's rows are later draws, or -1 if it is malformed. */
-static Py_ssize_t check(const Rows *self, const Head *head, const Columns *part) {
+static Py_ssize_t check(const Rows *self, const Head *head, const Columns *part, size_t *sent_rows) {
     Py_ssize_t later_rows = 0;
     uint64_t text_bytes = 0;
-    int fits = head->metrics == self->metrics && part->causes <= MAX_CODE && part->suspicions <= MAX_CODE;
+    int fits = head->metrics == self->metrics && part->causes <= MAX_CODE && part->suspicions <= SENT_ROW;
     for (size_t at = 0; fits && at < head->rows; at++) {
         const Row *row = part->rows + at;
+        if (part->are_sent && row->suspect & SENT_ROW) { /* its receiver has checked its numbers */
+            fits = row->rollout < self->rollouts && (row->stage == SCORED || row->stage == DENIED) && row->suspect < MAX_CODE &&
+                   !row->cause && !row->cut_short && ((at && row->runner == row[-1].runner) || is_known(part->runners, row->runner));
+            ++*sent_rows, text_bytes += row->uri_bytes + row->trace_bytes;
+            continue;
+        }
         fits = row->rollout < self->rollouts && row->stage >= GRANTED && row->stage <= SCORED && row->epoch <= head->epoch &&
                row->generation <= head->generation && row->cause < part->causes && row->suspect < part->suspicions &&
                row->cut_short <= 1 && !(row->seconds < 0) && !isinf(row->seconds) &&
@@ -268,17 +409,22 @@ static Py_ssize_t check(const Rows *self, const Head *head, const Columns *part)
 }
 
 static int place_part(Rows *self, const Head *head, const Columns *part) {
-    Py_ssize_t later_rows = check(self, head, part);
+    size_t sent_rows = 0;
+    Py_ssize_t later_rows = check(self, head, part, &sent_rows);
     if (later_rows < 0)
         return MALFORMED;
-    if (head->rows && !make_room(self, later_rows, head->text_bytes))
+    if (head->rows && !make_room(self, head->rows, later_rows, sent_rows, head->text_bytes))
         return NO_MEMORY;
     const char *text = part->text;
     Py_ssize_t changes = self->changes;
     for (size_t at = 0; at < head->rows; at++) {
         if (at + 8 < head->rows)
             __builtin_prefetch(first_of(self, part->rows[at + 8].rollout), 1);
-        merge(self, part->rows[at], part->scores + at * score_bytes(self), text);
+        const char *scores = part->scores + at * score_bytes(self);
+        if (!(part->rows[at].suspect & SENT_ROW))
+            merge(self, part->rows[at], scores, text);
+        else if (merge_sent(self, part->rows[at], scores, text) && part->conflicts)
+            part->conflicts[at] = 1;
         text += part->rows[at].uri_bytes + part->rows[at].trace_bytes;
     }
     for (size_t at = 0; self->marks && at < head->ages; at++) {
@@ -296,13 +442,16 @@ static PyObject *place(PyObject *module, PyObject *arguments) {
     PyObject *tables;
     const char *heads, *rows, *ages;
     Py_ssize_t head_bytes, sizes[4];
+    PyObject *conflicts = NULL;
     Columns part;
-    if (!PyArg_ParseTuple(arguments, "O!y#y#y#y#y#O!ii", &PyTuple_Type, &tables, &heads, &head_bytes, &rows, sizes, &part.scores,
+    if (!PyArg_ParseTuple(arguments, "O!y#y#y#y#y#O!ii|Y", &PyTuple_Type, &tables, &heads, &head_bytes, &rows, sizes, &part.scores,
                           sizes + 1, &part.text, sizes + 2, &ages, sizes + 3, &PyDict_Type, &part.runners, &part.causes,
-                          &part.suspicions))
+                          &part.suspicions, &conflicts))
         return NULL;
     Py_ssize_t count = PyTuple_GET_SIZE(tables);
     int fits = head_bytes == count * (Py_ssize_t)sizeof(Head);
+    fits &= !conflicts || PyByteArray_GET_SIZE(conflicts) == sizes[0] / (Py_ssize_t)sizeof(Row);
+    part.are_sent = conflicts != NULL, part.conflicts = conflicts ? PyByteArray_AS_STRING(conflicts) : NULL;
     for (Py_ssize_t at = 0; fits && at < count; at++) {
         const Head *head = (const Head *)heads + at;
         PyObject *table = PyTuple_GET_ITEM(tables, at);
@@ -326,6 +475,7 @@ static PyObject *place(PyObject *module, PyObject *arguments) {
         memcpy(PyBytes_AS_STRING(result) + at * sizeof placing, &placing, sizeof placing);
         part.rows += head->rows, part.scores += (size_t)head->rows * head->metrics * 8;
         part.text += head->text_bytes, part.ages += head->ages;
+        part.conflicts = part.conflicts ? part.conflicts + head->rows : NULL;
     }
     return result;
 }
@@ -340,7 +490,7 @@ static PyObject *merge_copy(Rows *self, PyObject *arguments) {
     Head head = {0, 0, UINT32_MAX, UINT32_MAX, sizes[0] / sizeof(Row), sizes[2], sizes[3] / sizeof(Age), self->metrics};
     int fits = head.rows * sizeof(Row) == (size_t)sizes[0] && head.rows * score_bytes(self) == (size_t)sizes[1] &&
                head.text_bytes == sizes[2] && head.ages * sizeof(Age) == (size_t)sizes[3];
-    part.rows = (const Row *)rows, part.ages = (const Age *)ages;
+    part.rows = (const Row *)rows, part.ages = (const Age *)ages, part.are_sent = 1, part.conflicts = NULL;
     int status = fits ? place_part(self, &head, &part) : MALFORMED;
     if (status == PLACED)
         Py_RETURN_NONE;
@@ -351,21 +501,38 @@ static PyObject *merge_copy(Rows *self, PyObject *arguments) {
 typedef struct {
     char *rows, *scores, *text;
     size_t count, text_bytes;
-    int with_text, with_ages;
+    int with_text, with_ages, is_settled;
 } Output;
 
-static void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw) {
-    size_t size = out->with_text ? text_of(cell) : 0;
+static void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw, int flags) {
+    size_t trace_bytes = out->with_text || cell->suspect & SENT_ROW ? cell->trace_bytes : 0;
+    size_t uri_bytes = out->with_text ? cell->uri_bytes : 0, size = uri_bytes + trace_bytes;
     if (!out->rows) {
         out->count++, out->text_bytes += size;
         return;
     }
     Row row = row_of(cell, rollout, draw, out->with_ages);
-    if (!out->with_text)
-        row.uri_bytes = row.trace_bytes = 0;
+    row.uri_bytes = uri_bytes, row.trace_bytes = trace_bytes, row.suspect |= flags;
     memcpy(out->rows + --out->count * sizeof row, &row, sizeof row);
     memcpy(out->scores + out->count * score_bytes(self), cell->scores, score_bytes(self));
-    memcpy(out->text + (out->text_bytes -= size), self->text.data + cell->text_at, size);
+    memcpy(out->text + (out->text_bytes -= size), self->text.data + cell->text_at + cell->uri_bytes - uri_bytes, size);
+}
+
+static void put_sent(const Rows *self, Output *out, uint32_t rollout) {
+    if (!out->is_settled || !(self->sent_marks[rollout] & LINKED)) {
+        EACH_SENT(one, rollout)
+            put(self, out, one.cell, rollout, one.link ? one.link->draw : 0, 0);
+        return;
+    }
+    Held list = best_sent(self, rollout, DENIED), best = best_sent(self, rollout, SCORED);
+    if (list.cell)
+        put(self, out, list.cell, rollout, list.link ? list.link->draw : 0, 0);
+    int flags = 0;
+    EACH_SENT(one, rollout)
+        if (one.cell->stage == SCORED && (one.cell->suspect & CONFLICTING || differs(self, one.cell, best.cell->suspect, best.cell->scores)))
+            flags = CONFLICTING;
+    if (best.cell)
+        put(self, out, best.cell, rollout, best.link ? best.link->draw : 0, flags);
 }
 
 static int walk(const Rows *self, Output *out, const char *numbers, const char *parts, Py_ssize_t count) {
@@ -374,14 +541,16 @@ static int walk(const Rows *self, Output *out, const char *numbers, const char *
         memcpy(&rollout, numbers + 4 * at, 4);
         if (rollout >= self->rollouts)
             return 0;
-        int wanted = parts ? parts[at] : FIRST | LATER, marks = self->marks ? self->marks[rollout] : 0;
+        int wanted = parts ? parts[at] : FIRST | LATER | SENT, marks = self->marks ? self->marks[rollout] : 0;
         for (uint32_t next = wanted & LATER && marks & HAS_LATER ? self->latest[rollout] : 0; next;) {
             const Link *link = link_at(self, next);
-            put(self, out, (const Cell *)(link + 1), rollout, link->draw);
+            put(self, out, (const Cell *)(link + 1), rollout, link->draw, 0);
             next = link->next;
         }
         if (wanted & FIRST && marks & STAGE)
-            put(self, out, first_of(self, rollout), rollout, 0);
+            put(self, out, first_of(self, rollout), rollout, 0, 0);
+        if (wanted & SENT && self->sent_marks)
+            put_sent(self, out, rollout);
     }
     return 1;
 }
@@ -390,7 +559,8 @@ static PyObject *gather(Rows *self, PyObject *arguments) {
     const char *numbers, *parts;
     Py_ssize_t number_bytes, part_bytes;
     Output out = {0};
-    if (!PyArg_ParseTuple(arguments, "y#y#pp", &numbers, &number_bytes, &parts, &part_bytes, &out.with_text, &out.with_ages))
+    if (!PyArg_ParseTuple(arguments, "y#y#pp|p", &numbers, &number_bytes, &parts, &part_bytes, &out.with_text, &out.with_ages,
+                          &out.is_settled))
         return NULL;
     Py_ssize_t count = number_bytes / 4;
     parts = part_bytes ? parts : NULL;
@@ -415,9 +585,13 @@ static PyObject *bytes_of(const Rows *self, const void *data, size_t size) {
 }
 
 static PyObject *get_marks(Rows *self, PyObject *none) { return bytes_of(self, self->marks, self->rollouts); }
+static PyObject *get_sent_marks(Rows *self, PyObject *none) {
+    return PyBytes_FromStringAndSize(self->sent ? (char *)self->sent_marks : "", self->sent ? self->rollouts : 0);
+}
 static PyObject *get_sums(Rows *self, PyObject *none) { return bytes_of(self, self->sums, 8 * blocks(self)); }
 static PyObject *get_sizes(Rows *self, PyObject *none) { return bytes_of(self, self->sizes, 8 * blocks(self)); }
 static PyObject *get_size_bytes(Rows *self, void *none) { return PyLong_FromLongLong(size_bytes(self)); }
+static PyObject *get_heap_bytes(Rows *self, void *none) { return PyLong_FromSize_t(self->later.used + self->text.used); }
 
 static PyObject *clear(Rows *self, PyObject *none) {
     release(self);
@@ -457,18 +631,21 @@ static PyTypeObject RowsType = {
     .tp_methods = (PyMethodDef[]){{"merge", (PyCFunction)merge_copy, METH_VARARGS},
                                   {"gather", (PyCFunction)gather, METH_VARARGS},
                                   {"marks", (PyCFunction)get_marks, METH_NOARGS},
+                                  {"sent_marks", (PyCFunction)get_sent_marks, METH_NOARGS},
+                                  {"forget_sent", (PyCFunction)forget_sent, METH_VARARGS},
                                   {"sums", (PyCFunction)get_sums, METH_NOARGS},
                                   {"sizes", (PyCFunction)get_sizes, METH_NOARGS},
                                   {"clear", (PyCFunction)clear, METH_NOARGS},
                                   {NULL}},
     .tp_members = (PyMemberDef[]){{"count", T_PYSSIZET, offsetof(Rows, count), READONLY},
+                                  {"sent", T_PYSSIZET, offsetof(Rows, sent), READONLY},
                                   {"open", T_PYSSIZET, offsetof(Rows, open), READONLY},
                                   {"changes", T_PYSSIZET, offsetof(Rows, changes), READONLY},
                                   {"ends", T_PYSSIZET, offsetof(Rows, ends), READONLY},
                                   {"checksum", T_ULONGLONG, offsetof(Rows, checksum), READONLY},
                                   {"top_epoch", T_UINT, offsetof(Rows, top_epoch), READONLY},
                                   {NULL}},
-    .tp_getset = (PyGetSetDef[]){{"size_bytes", (getter)get_size_bytes}, {NULL}},
+    .tp_getset = (PyGetSetDef[]){{"size_bytes", (getter)get_size_bytes}, {"heap_bytes", (getter)get_heap_bytes}, {NULL}},
 };
 
 static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {NULL}};

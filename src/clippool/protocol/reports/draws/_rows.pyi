@@ -7,12 +7,14 @@ class Rows:
     """`ranges` has each metric's least and greatest score, as float64."""
 
     count: int
+    sent: int  # how many of those are sent rows
     open: int
     changes: int  # how many rows have been added or replaced
     ends: int  # how many of those were not open
     checksum: int  # the sum of its rows' hashes, which leave out the ages
     top_epoch: int
     size_bytes: int  # of its memory
+    heap_bytes: int  # the part of that which has later rows and text, even those that are gone
 
     def __new__(cls, rollouts: int, ranges: bytes, /) -> Rows: ...
     def merge(
@@ -29,12 +31,21 @@ class Rows:
         """All of them, or none if it raises `ValueError` or `MemoryError`."""
 
     def gather(
-        self, rollouts: bytes, parts: bytes, with_text: bool, with_ages: bool, /
+        self, rollouts: bytes, parts: bytes, with_text: bool, with_ages: bool, is_settled: bool = False, /
     ) -> tuple[bytes, bytes, bytes]:
-        """The columns of a `Draws`, for these uint32. `parts` has FIRST, LATER or both for each, if any."""
+        """The columns of a `Draws`, for these uint32. `parts` has FIRST, LATER and SENT for each, if any.
+
+        If it `is_settled`, a rollout's sent rows are only its best scores, and then its best pending list.
+        """
+
+    def forget_sent(self, rollouts: bytes, /) -> None:
+        """Drop all the sent rows of these uint32."""
+
+    def sent_marks(self) -> bytes:
+        """A byte for each rollout, or none if it has no sent rows."""
 
     def marks(self) -> bytes:
-        """A byte for each rollout. This and the next two are empty if it has no rows."""
+        """A byte for each rollout, on a leader's rows. This and the next two are empty with no rows."""
 
     def sums(self) -> bytes:
         """The checksum of each BLOCK of rollouts, as uint64."""
@@ -54,9 +65,11 @@ def place(
     runners: dict[int, Any],
     causes: int,
     suspicions: int,
+    conflicts: bytearray = ...,
     /,
 ) -> bytes:
     """Merge all or none of each head's part into its table, and give a PLACING for each.
 
     Raises `ValueError`, and changes nothing, unless the columns are as long as the heads say.
+    It takes sent rows only with `conflicts`, where it sets a byte for each that differs from what counted.
     """

@@ -33,9 +33,11 @@ Numbers = NDArray[np.intp]  # of rollouts, ascending
 
 # A rollout's mark is its first draw's stage. It may add that this lacks a score, and that later draws exist.
 STAGE, SHORT, HAS_LATER = 7, 8, 16
-FIRST, LATER = 1, 2  # the parts of a rollout
+HAS_SCORE, MAY_BE_SHORT, HAS_LIST = 4, 8, 16  # in the mark of its sent rows
+FIRST, LATER, SENT = 1, 2, 4  # the parts of a rollout
 PLACED, MALFORMED, NO_MEMORY, SKIPPED = range(4)
 PLACING = np.dtype([(name, "<i8") for name in ("status", "has_changed", "count", "ends", "size_bytes")])
+MIN_WASTE_BYTES = 2**16  # that are worth a pass over a table
 CODES = len(Cause), len(SUSPICIONS)
 
 
@@ -75,6 +77,10 @@ class DrawTable:
     @property
     def count(self) -> int:
         return self._rows.count
+
+    @property
+    def sent_count(self) -> int:
+        return self._rows.sent
 
     @property
     def changes(self) -> int:
@@ -121,6 +127,19 @@ class DrawTable:
         self._gates.count[self._handle], self._gates.size_bytes[self._handle] = self.count, self.size_bytes
         return self.changes > before
 
+    def replace_sent(self, numbers: Numbers, draws: Draws) -> None:
+        """Hold these in place of all the sent rows of those rollouts."""
+        self._rows.forget_sent(numbers.astype("<u4").tobytes())
+        self.merge(draws)
+
+    def tidy(self) -> None:
+        """Free the memory of the sent rows that were replaced or dropped, once that is most of it."""
+        if self.sent_count == self.count and self._rows.heap_bytes > MIN_WASTE_BYTES + 2 * self.copy_bytes:
+            parts = list(map(self.take, self.slices()))
+            self._rows.clear()
+            for part in parts or [Draws(metrics=self.metrics)]:
+                self.merge(part)
+
     def _outdated_by(self, draws: Draws) -> bytes:
         """The ages that it must forget if it takes these rows, which come with none."""
         if not self._rows.open or len(draws.rows) % DRAW.itemsize or not len(rows := scored(draws.array)):
@@ -141,15 +160,25 @@ class DrawTable:
 
     # Copying
 
-    def take(self, numbers: Numbers, parts: bytes = b"", *, with_text: bool = True) -> Draws:
-        """The rows of these rollouts as they came, void ones too. An open one's `seconds` are NaN."""
-        rows, scores, text = self._rows.gather(numbers.astype("<u4").tobytes(), parts, with_text, False)
+    def take(
+        self, numbers: Numbers, parts: bytes = b"", *, with_text: bool = True, is_settled: bool = False
+    ) -> Draws:
+        """The rows of these rollouts as they came, void ones too. An open one's `seconds` are NaN.
+
+        A sent row always has its trace. If it `is_settled`, only the best of the rivals are given.
+        """
+        packed = numbers.astype("<u4").tobytes()
+        rows, scores, text = self._rows.gather(packed, parts, with_text, False, is_settled)
         runners = self._runners.of(distinct(np.frombuffer(rows, DRAW)["runner"]))
         return Draws(rows, scores, text, runners, self.metrics)
 
     def shown(self, numbers: Numbers, *, with_text: bool = True) -> Draws:
         """For a reader, with the redos applied."""
-        return after_redos(self.take(numbers, with_text=with_text), self.redos, self._layout.per_shard)
+        draws = self.take(numbers, with_text=with_text, is_settled=True)
+        return after_redos(draws, self.redos, self._layout.per_shard)
+
+    def sent(self, numbers: Numbers, *, with_text: bool = True, is_settled: bool = False) -> Draws:
+        return self.take(numbers, bytes([SENT]) * len(numbers), with_text=with_text, is_settled=is_settled)
 
     @property
     def checksum(self) -> bytes:
@@ -200,6 +229,13 @@ class DrawTable:
     def _marks(self) -> NDArray[np.uint8]:
         return np.frombuffer(self._rows.marks(), np.uint8)
 
+    def have_sent(self, mark: int) -> Flags:
+        """By rollout: whether its sent rows have that mark."""
+        if not self.sent_count:
+            return np.zeros(self.rollouts, bool)
+        found: Flags = np.frombuffer(self._rows.sent_marks(), np.uint8) & mark > 0
+        return found
+
     def ages(self) -> bytes:
         """Of the open draws whose ages it remembers, as AGE and in order."""
         return ages_in(self._open_rows()) if self._rows.open else b""
@@ -220,7 +256,7 @@ class DrawTable:
         return are_scored
 
     def others(self, first_scores: Flags) -> Draws:
-        """Every row but those."""
+        """Every row of a leader's but those."""
         marks = self._marks()
         numbers = ((marks >= HAS_LATER) | ((marks > 0) & ~first_scores)).nonzero()[0]
         return self.take(
@@ -231,7 +267,11 @@ class DrawTable:
         """Of a table that has rows. Only rollouts with later draws or missing scores need a closer look."""
         as_of = self.changes, len(self.redos)
         if not self._completion or self._completion[0] != as_of:
-            is_complete, numbers = self.first_scores(), (self._marks() >= SHORT).nonzero()[0]
+            is_complete, are_unsure = self.have_sent(HAS_SCORE), self.have_sent(MAY_BE_SHORT)
+            if self.count > self.sent_count:
+                is_complete |= self.first_scores()
+                are_unsure |= self._marks() >= SHORT
+            numbers = are_unsure.nonzero()[0]
             short, scores = numbers[:0], np.zeros((0, self.metrics))
             if len(numbers):
                 draws = self.shown(numbers, with_text=False)
@@ -264,8 +304,8 @@ class DrawTable:
         """These workers' runners that may sway the result, by a scored or lost draw that is not void."""
         if not self.count:
             return []
-        draws = self.bare()
-        if not (named := {key: one for key, one in draws.runners.items() if one.name in workers}):
+        draws = self.take(np.arange(self.rollouts), with_text=False, is_settled=True)
+        if not (named := {key: one for key, one in draws.runners.items() if one.is_among(workers)}):
             return []
         rows = draws.array
         rows = rows[
@@ -283,10 +323,11 @@ class DrawTable:
             return draws
         rows, ages = draws.array.copy(), np.frombuffer(self.sealed_ages, AGE)
         ages = ages[(ages["rollout"] >= rows["rollout"][0]) & (ages["rollout"] <= rows["rollout"][-1])]
-        keys, aged = draw_keys(rows), draw_keys(ages)
-        places = keys.searchsorted(aged).clip(max=len(keys) - 1)
-        fit = (keys.take(places) == aged) & (rows["stage"].take(places) == int(Stage.GRANTED))
-        rows["seconds"][places[fit]] = ages["seconds"][fit]
+        if len(are_open := (rows["stage"] == int(Stage.GRANTED)).nonzero()[0]):
+            keys, aged = draw_keys(rows.take(are_open)), draw_keys(ages)
+            places = keys.searchsorted(aged).clip(max=len(keys) - 1)
+            fit = keys.take(places) == aged
+            rows["seconds"][are_open.take(places[fit])] = ages["seconds"][fit]
         return replace(draws, rows=rows.tobytes())
 
     def sealed_in_slices(self) -> Iterator[Draws | None]:
@@ -300,5 +341,7 @@ class DrawTable:
                 column.write(data)
             runners.update(part.runners)
             yield None
+        for column in columns:  # rivals are left out
+            column.truncate()
         rows, scores, text = (column.getvalue() for column in columns)
         yield Draws(rows, scores, text, runners, self.metrics)

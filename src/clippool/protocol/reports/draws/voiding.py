@@ -3,6 +3,8 @@
 A redo voids the draws that were granted before it, to a worker that it names or in a shard that it names.
 That depends only on the row and the decision. So a table keeps its void rows as they came, and a row that
 turns up after the redo is void on every replica alike.
+
+No sent row is void, since a table drops those that would be. See `sifting`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -13,7 +15,7 @@ from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import DrawRows, Draws, Runner, Stage
+from clippool.model.draws import DrawRows, Draws, Runner, Stage, are_sent
 from clippool.protocol.reports.redone import shards_of
 from clippool.protocol.reports.values import RedoDecision
 
@@ -36,7 +38,7 @@ def _of_redone_workers(rows: DrawRows, runners: Mapping[int, Runner], redos: Seq
     keys, generations = np.array(pairs, np.uint64).T
     at = keys.searchsorted(rows["runner"]).clip(max=len(keys) - 1)
     found: Flags = (keys.take(at) == rows["runner"]) & (rows["generation"] < generations.take(at))
-    return found
+    return found & ~are_sent(rows)
 
 
 def _in_redone_shards(rows: DrawRows, redos: Sequence[RedoDecision], per_shard: int) -> Flags:
@@ -46,7 +48,7 @@ def _in_redone_shards(rows: DrawRows, redos: Sequence[RedoDecision], per_shard: 
             (firsts, lasts), shards = shards_of(redo).edges.T, rows["rollout"] // per_shard
             at = firsts.searchsorted(shards, "right") - 1
             found |= (at >= 0) & (shards <= lasts.take(at)) & (rows["generation"] < generation)
-    return found
+    return found & ~are_sent(rows)
 
 
 def void_rows(
