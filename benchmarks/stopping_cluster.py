@@ -1,4 +1,4 @@
-"""What stopping saves, and how often it errs, on a running three-node cluster with 600 real workers.
+"""What stopping saves, and how often it errs, on a running three-node cluster with 600 simulated workers.
 
     python -m benchmarks.stopping_cluster [--waves 5] [--jobs 20] [--only REGEX] [--public FOLDER]
 
@@ -13,19 +13,24 @@ import re
 import tempfile
 import time
 from collections import Counter
-from functools import lru_cache, partial
+from contextlib import ExitStack, closing
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.stopping import LIARS, SHARDS, WORKERS, cases, fields_of, is_missed, times_of
+from benchmarks.stopping import LIARS, SHARDS, cases, fields_of, is_missed, times_of
 from clippool.analysis.audit import verify
 from clippool.client import Client
+from clippool.client.transport.address import Access
 from clippool.node.local import LocalCluster
-from clippool.simulate.processes import allow_many_connections
-from clippool.simulate.stragglers import running
-from clippool.simulate.stragglers_fleet import Part, Troupe
+from clippool.simulate.lab.load import until_told
+from clippool.simulate.lab.shape import SETTLE_S
+from clippool.simulate.processes import Child, allow_many_connections
+from clippool.simulate.worker import SimulatedWorker
+from clippool.wire.work import WorkerInfo
 
+PROCESSES = 2
 PASS_S = 0.4  # the median time of a shard whose rollouts all pass
 DRAIN_S = 3  # after the last result, so that the work in flight is counted
 
@@ -38,13 +43,38 @@ def drawn(case, seed):
     return tasks, PASS_S * times_of(rng, tasks, fleet)
 
 
-def draw(case, part, given, index):
-    """One rollout. A shard's passes come first, and its rollouts share its time equally."""
-    tasks, seconds = drawn(case, given.seed)
-    score, length_s, fleet = tasks.scores[given.shard], seconds[given.shard], case[-1]
-    if part.name.startswith("liar"):
-        score, length_s = fleet.lie, length_s * fleet.pace
-    return float(index < round(score * tasks.n)), float(length_s / tasks.n)
+class CaseRollouts:
+    """One worker's. A shard's passes come first, and its rollouts share its time equally."""
+
+    def __init__(self, case, is_liar):
+        self.begun, self._case, self._is_liar = 0, case, is_liar
+
+    def begin(self, brief, grant, at):
+        (tasks, seconds), fleet = drawn(self._case, brief.seed), self._case[-1]
+        shard, index = divmod(grant.rollout, brief.per_shard)
+        score, length_s = tasks.scores[shard], seconds[shard]
+        if self._is_liar:
+            score, length_s = fleet.lie, length_s * fleet.pace
+        self.begun += 1
+        return float(index < round(score * tasks.n)), at + float(length_s / tasks.n)
+
+    def end(self, brief, grant, at):
+        return ""
+
+    def stop(self, brief, grant, at):
+        pass
+
+
+async def run_workers(parent, access, case, task, numbers):
+    """Until the parent speaks. Returns how many rollouts they began."""
+    liars = LIARS * (case[-1].lie is not None)
+    rollouts = {at: CaseRollouts(case, at < liars) for at in numbers}
+    infos = {at: WorkerInfo(f"w{at}-{task.partition(':')[2]}", task, f"z{at}", run_id="1") for at in numbers}
+    parent.send("ready")
+    await until_told(
+        parent, (SimulatedWorker(access, infos[at], rollouts[at], "generator").run() for at in numbers)
+    )
+    return sum(one.begun for one in rollouts.values())
 
 
 def goal_of(client, tasks, seed):
@@ -59,18 +89,26 @@ def goal_of(client, tasks, seed):
 
 def run_wave(cluster, client, case, seeds):
     fleet, task, counts = case[-1], f"wave:{seeds[0]}", Counter()
-    liars = LIARS * (fleet.lie is not None)
-    parts = [Part(f"{'liar' if at < liars else 'w'}{at}-{seeds[0]}", f"z{at}") for at in range(fleet.workers)]
     of_seed = {seed: drawn(case, seed)[0] for seed in seeds}
     specs = [
         {"task": task, "seed": seed, "stop": goal_of(client, tasks, seed), **fields_of(tasks)}
         for seed, tasks in of_seed.items()
     ]
-    troupe = Troupe(cluster.urls, cluster.token, task, parts, 0, draw=partial(draw, case))
-    with running(troupe, WORKERS // 2) as spent:
+    access = Access.of(cluster.urls, cluster.token, None)
+    with ExitStack() as stack:
+        shares = (range(first, fleet.workers, PROCESSES) for first in range(PROCESSES))
+        children = [
+            stack.enter_context(closing(Child(run_workers, access, case, task, one))) for one in shares
+        ]
+        for child in children:
+            child.receive()
+        time.sleep(SETTLE_S)
         jobs = [client.submit(f"job-{spec['seed']}", deadline_s=3600, **spec) for spec in specs]
         results = [job.result() for job in jobs]
         time.sleep(DRAIN_S)
+        for child in children:
+            child.pipe.send("stop")
+            counts["paid"] += child.receive()
     for tasks, job, result in zip(of_seed.values(), jobs, results, strict=True):
         truth, margin = tasks.truth, tasks.goal.margin
         is_true = {"better": truth > 0, "worse": truth < 0, "within": abs(truth) < margin}
@@ -80,7 +118,6 @@ def run_wave(cluster, client, case, seeds):
         counts["unverified"] += not verify(job.status(), job.reports()).matches
         counts["told"] += result.rollouts_run
         counts["planned"] += SHARDS * tasks.n
-    counts["paid"] = spent.rollouts
     return counts
 
 

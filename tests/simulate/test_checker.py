@@ -160,6 +160,23 @@ def test_a_wrong_ending_is_caught(ending, rule):
     assert rule in broken(**ending)
 
 
+@pytest.mark.parametrize(
+    ("asked", "status", "generation", "is_excused"),
+    [
+        ({"shards": [[0, 1]]}, 0, 1, True),
+        ({"shards": [], "workers": ["w"]}, 503, 1, True),
+        ({"shards": [[0, 1]]}, 0, 0, False),
+        ({"shards": [[0, 1]]}, 409, 1, False),
+        ({"shards": [[1, 2]], "workers": ["another"]}, 0, 1, False),
+    ],
+)
+def test_an_open_job_may_lack_only_what_an_unanswered_redo_took(asked, status, generation, is_excused):
+    progress = replace(PROGRESS, counted=ShardSet([[2, 9]]), generation=generation)
+    redo = call("redo", 7, status, sent=asked | {"request": "r"})
+    found = broken(redo, end=replace(RUNNING, progress=progress), counted=None)
+    assert ("progress_holds_saved" not in found) == is_excused
+
+
 def test_counted_reports_that_read_differently_are_caught():
     assert "same_bytes" in broken(call("counted", 101, 200, {"reports": REPORTS[::-1]}))
 

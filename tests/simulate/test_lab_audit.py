@@ -31,7 +31,7 @@ def logged():
     draws, random = np.zeros(401, DRAW), np.random.default_rng(0)
     draws["shard"], draws["rollout"] = np.divmod(np.arange(401) % 400, 4)
     draws["machine"], draws["seconds"] = draws["shard"] % 10, random.uniform(1, 2, 401)
-    draws["passes"] = draws["score"] = random.random(401) < 0.5
+    draws["true_score"] = draws["score"] = random.random(401) < 0.5
     draws["fate"][0], draws["machine"][RERUN] = INTERRUPTED, 1
     draws["starts_at"][RERUN], draws["seconds"][RERUN] = 19, 1
     draws["ends_at"] = draws["starts_at"] + draws["seconds"]
@@ -121,6 +121,15 @@ def test_the_wait_for_a_draw_that_is_given_up_is_latency_only_once_it_is_overdue
     draws = logged()
     draws["fate"][9], draws["starts_at"][9], draws["ends_at"][9] = STOPPED, 18, 30
     assert audited(draws, reports_of(draws), seen_at=30).latency_s == pytest.approx(30 - 18 - 2 * 2, abs=0.05)
+
+
+def test_a_wait_is_put_down_to_a_first_draw_then_to_a_cross_check_and_then_to_the_service():
+    reports = reports_of(draws := logged())
+    draws["fate"][0], draws["starts_at"][0], draws["ends_at"][0] = STOPPED, 18, 21
+    trial = draws[5:6].copy()
+    trial["is_trial"], trial["ends_at"] = True, 23
+    waits_s = audited(np.r_[draws, trial], reports, seen_at=26).waits_s
+    assert waits_s == pytest.approx({"first_draw": 1, "cross_check": 2, "service": 3})
 
 
 def test_false_scores_show_as_bias():

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from clippool.model.errors import Invalid
+from clippool.simulate.lab import presets
 from clippool.simulate.lab.draws import INTERRUPTED, SCORED, STOPPED, joined
 from clippool.simulate.lab.ideal import Planned, ideal_schedule, jobs_of, plan_of
 from clippool.simulate.lab.machines import Life, Machine, machines_of
@@ -107,6 +108,21 @@ def test_the_ideal_holds_the_lab_steady_and_gives_up_only_a_few_overdue_draws():
         limit_s = overdue_after_s(draws["seconds"][draws["fate"] == SCORED])
         assert (job.ends_at - draws["starts_at"][draws["fate"] == STOPPED] >= limit_s - 1e-6).all()
         assert job.arrives_at <= draws["starts_at"].min() and draws["ends_at"].max() == job.ends_at
+
+
+@pytest.mark.parametrize(("world", "sign"), [("slow-passes", 1), ("slow-failures", -1), ("cost", 1)])
+def test_a_worlds_lengths_depend_on_its_scores(world, sign):
+    random, shards = np.random.default_rng(1), np.arange(20_000, dtype=np.uint64)
+    scores, lengths = Tasks.of(5, world).draw(shards, random.random(20_000), random.standard_normal(20_000))
+    assert (scores.mean(), lengths.mean()) == pytest.approx((0.6, 1), rel=0.03)
+    assert sign * np.corrcoef(scores, lengths)[0, 1] > 0.7
+
+
+def test_a_batch_arrives_at_once_and_its_ideal_fills_only_the_sound_slots():
+    size = {"jobs": 20, "shards": 50, "rollouts": 8, "rollout_s": 1, "workers": 10, "slots": 1}
+    jobs = [job for job, _ in plan_of(presets.agents(**size, slow=0.2, preempted=0, crashed=0))]
+    (arrives_at,) = {job.arrives_at for job in jobs}
+    assert max(job.ends_at for job in jobs) - arrives_at == pytest.approx(20 * 50 * 8 / 8, rel=0.03)
 
 
 @pytest.mark.parametrize("wrong", [{"scale": 0}, {"hold_s": math.nan}, {"broken": 1}, {"senders": "ray"}])

@@ -1,17 +1,17 @@
 """The verbs that put a cluster under simulated load and faults."""
 
 from pathlib import Path
-from typing import Annotated, Any, get_args
+from typing import Annotated
 
 import typer
 from typer import Option
 
 from clippool.cli import simulation_options as shared
-from clippool.cli.options import EXIT_ERROR, AsJson
+from clippool.cli.options import AsJson
 from clippool.cli.render import print_json, say
 from clippool.cli.simulation_capacity import capacity, surge
 from clippool.cli.simulation_faults import chaos, check, record, trials, zone_loss
-from clippool.cli.simulation_lab import judge_lab, lab
+from clippool.cli.simulation_lab import agents, judge_lab, lab, stragglers
 from clippool.model.errors import Invalid
 
 WORKLOADS = {
@@ -21,7 +21,6 @@ WORKLOADS = {
     "tenfold": "2,000 jobs in flight, ending at 200 a second, from 1,000 workers.",
     "crowded": "Small jobs beside million-shard jobs, their readers and stalled clients.",
 }
-FUNCTIONS = "The task's form: rollout, generator or list."
 
 
 def register(app: typer.Typer) -> None:
@@ -29,13 +28,9 @@ def register(app: typer.Typer) -> None:
     group = typer.Typer(rich_markup_mode=None, invoke_without_command=True, callback=_by_default)
     for name, shape in WORKLOADS.items():
         group.command(name, help=shape)(load)
-    for verb in (capacity, surge, chaos, zone_loss, record, check, trials):
+    faults, labs = (chaos, zone_loss, record, check, trials), (stragglers, agents, lab, judge_lab)
+    for verb in (capacity, surge, *faults, *labs, combine):
         group.command()(verb)
-    group.command()(stragglers)
-    group.command()(agents)
-    group.command()(lab)
-    group.command()(judge_lab)
-    group.command()(combine)
     app.add_typer(group, name="simulate")
 
 
@@ -113,82 +108,6 @@ def load(
     say(f"{name}, seed {loads[0].seed}, on {'its own cluster' if own else 'the cluster in CLIPPOOL_URL'}")
     with shared.cluster_for(nodes, reducers, older, cluster_cpus) as cluster:
         shared.finish([run.run_round(one, where, cluster, say) for one in loads], per_job, as_json)
-
-
-def stragglers(
-    jobs: Annotated[int, Option(min=1)] = 1,
-    shards: Annotated[int, Option(min=1)] = 2000,
-    workers: Annotated[int, Option(min=1)] = 600,
-    redundancy: Annotated[str, Option(help="none, hedge, replicate:R or parity:K+M.")] = "hedge",
-    fault: Annotated[str, Option(help="slow, link, crash, rack or none.")] = "slow",
-    share: Annotated[float, Option(help="The share of workers that are faulty.")] = 0.01,
-    shard_s: Annotated[
-        float | None, Option(help="A healthy shard's seconds.", show_default="2, or 0.2 over 10 jobs")
-    ] = None,
-    function: Annotated[str, Option(help=FUNCTIONS)] = "generator",
-    slots: Annotated[int, Option(min=1, help="Of each worker.")] = 1,
-    seeded: Annotated[bool, Option("--seeded", help="Rollouts follow their seeds, and jobs say so.")] = False,
-    warm: Annotated[bool, Option("--warm", help="The fleet first runs a job that is not timed.")] = False,
-    rounds: Annotated[int, Option(min=1)] = 1,
-    reducers: shared.Reducers = None,
-    seed: shared.Seed = None,
-    as_json: AsJson = False,
-) -> None:
-    """Our workers run the shards, and some are slow. Prints the stretch and the extra rollouts."""
-    from clippool.simulate.stragglers import Scenario, run_stragglers
-
-    given: dict[str, Any] = {"jobs": jobs, "shards": shards, "workers": workers, "redundancy": redundancy}
-    given |= {"fault": fault, "share": share, "function": function, "slots": slots}
-    given |= {"follow_seeds": seeded, "warm": warm}
-    given["shard_s"] = (2.0 if jobs <= 10 else 0.2) if shard_s is None else shard_s
-    scenario = Scenario(seed=shared.or_fresh(seed), **given)
-    say(f"stragglers, seed {scenario.seed}")
-    figures = run_stragglers(scenario, rounds, reducers, say)
-    print_json(figures) if as_json else print("\n".join(figures.lines()))
-
-
-def agents(
-    world: Annotated[
-        list[str] | None, Option(help="slow-passes, slow-failures or cost.", show_default="each")
-    ] = None,
-    function: Annotated[list[str] | None, Option(help=FUNCTIONS, show_default="each")] = None,
-    jobs: Annotated[int, Option(min=1)] = 200,
-    shards: Annotated[int, Option(min=2)] = 30,
-    rollouts: Annotated[int, Option(min=1, help="Of each shard.")] = 4,
-    workers: Annotated[int, Option(min=1)] = 64,
-    slots: Annotated[int, Option(min=1, help="Of each worker.")] = 16,
-    rollout_s: Annotated[float, Option(help="A rollout's mean seconds.")] = 3.0,
-    slow: Annotated[float, Option(help="The share of workers that are 20 times slow.")] = 0.03,
-    preempted: Annotated[float, Option(help="The share of rollouts that are preempted.")] = 0.1,
-    in_waves: Annotated[float, Option(help="The share of preemptions that take a zone unannounced.")] = 0.5,
-    crashed: Annotated[float, Option(help="The share of rollouts whose machine dies alone.")] = 0.003,
-    failures_crash: Annotated[float, Option(help="The share of failing rollouts that crash.")] = 0,
-    broken: Annotated[float, Option(help="The share of workers that make half of their scores 0.")] = 0,
-    reducers: shared.Reducers = None,
-    seed: shared.Seed = None,
-    as_json: AsJson = False,
-) -> None:
-    """Unrepeatable rollouts on a fleet with slow, preempted and crashing workers. Checks truth and cost."""
-    from clippool.simulate.agents import Fleet, World, run_fleet
-    from clippool.simulate.sleeping import Function
-    from clippool.simulate.stragglers import scratch_cluster
-
-    size = jobs, shards, rollouts, workers, slots, rollout_s
-    faults = slow, preempted, in_waves, crashed, failures_crash, broken
-    worlds: Any = world or get_args(World)
-    forms: Any = function or get_args(Function)
-    seed, runs = shared.or_fresh(seed), []
-    fleets = [Fleet(each, form, *size, *faults, seed) for form in forms for each in worlds]
-    with scratch_cluster(reducers) as cluster:
-        for number, fleet in enumerate(fleets, 1):
-            say(f"fleet {number} of {len(fleets)}")
-            runs.append(run_fleet(cluster.urls, cluster.token, fleet))
-            if not as_json:
-                print("\n".join(runs[-1].lines()), flush=True)
-    if as_json:
-        print_json([{"figures": run, "checks": run.checks} for run in runs])
-    if not all(all(run.checks.values()) for run in runs):
-        raise typer.Exit(EXIT_ERROR)
 
 
 def combine(

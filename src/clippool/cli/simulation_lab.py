@@ -1,10 +1,10 @@
-"""The verbs that run a whole lab, and judge a run that several machines made."""
+"""The verbs that run a whole lab or one of its presets, and judge a run that several machines made."""
 
 import contextlib
 import os
 import tempfile
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, get_args
 
 import typer
 from typer import Option
@@ -16,6 +16,8 @@ from clippool.model.errors import Invalid
 
 if TYPE_CHECKING:
     from clippool.simulate.lab.figures import Summary
+
+FUNCTIONS = "The task's form: rollout, generator or list."
 
 
 def lab(
@@ -77,7 +79,7 @@ def lab(
                 f"Copy every part's {folder} into one folder, and give that to `clippool simulate judge-lab`."
             )
         else:
-            _show(run.judge(folder, tokens), as_json)
+            _judge(folder, tokens, as_json)
 
 
 def judge_lab(
@@ -85,9 +87,103 @@ def judge_lab(
     as_json: AsJson = False,
 ) -> None:
     """Audit and sum up a lab that ran in parts, against the cluster in CLIPPOOL_URL."""
-    from clippool.simulate.lab.run import judge
+    _judge(folder, _team_tokens(), as_json)
 
-    _show(judge(folder, _team_tokens()), as_json)
+
+def stragglers(
+    jobs: Annotated[int, Option(min=1)] = 1,
+    shards: Annotated[int, Option(min=1)] = 2000,
+    workers: Annotated[int, Option(min=1)] = 600,
+    redundancy: Annotated[str, Option(help="none, hedge, replicate:R or parity:K+M.")] = "hedge",
+    fault: Annotated[str, Option(help="slow, link, crash, rack or none.")] = "slow",
+    share: Annotated[float, Option(help="The share of workers that are faulty.")] = 0.01,
+    shard_s: Annotated[
+        float | None, Option(help="A healthy shard's seconds.", show_default="2, or 0.2 over 10 jobs")
+    ] = None,
+    function: Annotated[str, Option(help=FUNCTIONS)] = "generator",
+    slots: Annotated[int, Option(min=1, help="Of each worker.")] = 1,
+    seeded: Annotated[bool, Option("--seeded", help="Rollouts follow their seeds, and jobs say so.")] = False,
+    warm: Annotated[bool, Option("--warm", help="The fleet first runs a job that is not timed.")] = False,
+    rounds: Annotated[int, Option(min=1)] = 1,
+    reducers: shared.Reducers = None,
+    seed: shared.Seed = None,
+    as_json: AsJson = False,
+) -> None:
+    """Our workers run the shards, and some are slow. Prints the stretch and the extra rollouts."""
+    from clippool.simulate.lab import presets
+
+    given: dict[str, Any] = {"jobs": jobs, "shards": shards, "workers": workers, "slots": slots, "warm": warm}
+    given |= {"redundancy": redundancy, "is_seeded": seeded}
+    given["shard_s"] = (2.0 if jobs <= 10 else 0.2) if shard_s is None else shard_s
+    seed, pairs = shared.or_fresh(seed), []
+    labs = [presets.stragglers(fault, share, function, seed=seed + at, **given) for at in range(rounds)]
+    say(f"stragglers, seed {seed}")
+    with _small_cluster(reducers):
+        for number, one in enumerate(labs, 1):
+            say(f"round {number} of {rounds}: two runs of about {one.hold_s:.0f} s or more each")
+            pairs.append((presets.run_batch(presets.fault_free(one)), presets.run_batch(one)))
+    _show(summary := presets.summarize_stretch(pairs), as_json)
+    _exit_unless(summary.valid)
+
+
+def agents(
+    world: Annotated[
+        list[str] | None, Option(help="slow-passes, slow-failures or cost.", show_default="each")
+    ] = None,
+    function: Annotated[list[str] | None, Option(help=FUNCTIONS, show_default="each")] = None,
+    jobs: Annotated[int, Option(min=1)] = 200,
+    shards: Annotated[int, Option(min=2)] = 30,
+    rollouts: Annotated[int, Option(min=1, help="Of each shard.")] = 4,
+    workers: Annotated[int, Option(min=1)] = 64,
+    slots: Annotated[int, Option(min=1, help="Of each worker.")] = 16,
+    rollout_s: Annotated[float, Option(help="A rollout's mean seconds.")] = 3.0,
+    slow: Annotated[float, Option(help="The share of workers that are 20 times slow.")] = 0.03,
+    preempted: Annotated[float, Option(help="The share of rollouts that are preempted.")] = 0.1,
+    in_waves: Annotated[float, Option(help="The share of preemptions that take a zone unannounced.")] = 0.5,
+    crashed: Annotated[float, Option(help="The share of rollouts whose machine dies alone.")] = 0.003,
+    failures_crash: Annotated[float, Option(help="The share of failing rollouts that crash.")] = 0,
+    broken: Annotated[float, Option(help="The share of workers that make half of their scores 0.")] = 0,
+    reducers: shared.Reducers = None,
+    seed: shared.Seed = None,
+    as_json: AsJson = False,
+) -> None:
+    """Unrepeatable rollouts on a fleet with slow, preempted and crashing workers. Checks truth and cost."""
+    from clippool.simulate.lab import presets
+    from clippool.simulate.lab.figures import summarize
+    from clippool.simulate.worker import Function
+
+    given: dict[str, Any] = {"jobs": jobs, "shards": shards, "rollouts": rollouts, "workers": workers}
+    given |= {"slots": slots, "rollout_s": rollout_s, "seed": shared.or_fresh(seed), "slow": slow}
+    given |= {"preempted": preempted, "in_waves": in_waves, "crashed": crashed, "broken": broken}
+    given["failures_crash"] = failures_crash
+    forms, worlds, summaries = function or get_args(Function), world or presets.AGENTS_WORLDS, []
+    labs = [
+        presets.agents(each, form, **given) for form in dict.fromkeys(forms) for each in dict.fromkeys(worlds)
+    ]
+    with _small_cluster(reducers):
+        for number, one in enumerate(labs, 1):
+            say(f"fleet {number} of {len(labs)}")
+            summaries.append(summarize(*presets.run_batch(one)))
+            if not as_json:
+                _show(summaries[-1], as_json)
+    if as_json:
+        print_json(summaries)
+    _exit_unless(all(summary.met for summary in summaries))
+
+
+def _small_cluster(reducers: int | None) -> contextlib.AbstractContextManager[object]:
+    """Three nodes that leave most of this machine's cores to the workers."""
+    from clippool.simulate.run import own_cluster
+
+    return own_cluster(reducers=reducers or max(min(len(os.sched_getaffinity(0)) // 6, 4), 1))
+
+
+def _judge(folder: Path, tokens: list[str], as_json: bool) -> None:
+    from clippool.simulate.lab.figures import summarize
+    from clippool.simulate.lab.run import audit_run
+
+    _show(summary := summarize(*audit_run(folder, tokens)), as_json)
+    _exit_unless(summary.met)
 
 
 def _team_tokens() -> list[str]:
@@ -95,6 +191,9 @@ def _team_tokens() -> list[str]:
 
 
 def _show(summary: "Summary", as_json: bool) -> None:
-    print_json(summary) if as_json else print("\n".join(summary.lines()))
-    if not summary.met:
+    print_json(summary) if as_json else print("\n".join(summary.lines()), flush=True)
+
+
+def _exit_unless(is_good: bool) -> None:
+    if not is_good:
         raise typer.Exit(EXIT_ERROR)

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from random import Random
-from typing import Protocol
+from typing import Literal, Protocol
 
 from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
@@ -21,6 +21,9 @@ from clippool.wire.work import WorkerInfo
 from clippool.worker.seated.lanes import Spawn, Tell
 from clippool.worker.seated.machine import Send, WorkerMachine
 from clippool.worker.seated.messages import Ended, Event, Grant, Linked, Loaded, Orders, Started
+
+# A `@clippool.rollout` function, a shard function that yields each score, or one that returns them all.
+Function = Literal["rollout", "generator", "list"]
 
 LAST_WORDS_S = 1.0  # for the last frame to go
 TIMER_GRAIN_S = 0.001  # the event loop's timers count whole milliseconds
@@ -114,14 +117,17 @@ class Slots:
 
 
 class SimulatedWorker:
-    def __init__(self, access: Access, info: WorkerInfo, rollouts: Rollouts) -> None:
+    def __init__(
+        self, access: Access, info: WorkerInfo, rollouts: Rollouts, function: Function = "rollout"
+    ) -> None:
+        self.frame_bytes = 0  # both ways
+        self._slows_at, self._delay_s = math.inf, 0.0
         self._machine = machine = WorkerMachine([info], 1, info.slots, Random())
         self._task, self._slots, self._process = info.task, Slots(rollouts), 0
         self._loop, self._link = asyncio.get_running_loop(), FleetLink(access)
+        on_answer = partial(self._carry, partial(self._feed, machine.answered, info.task))
         self._channel = self._link.channel(
-            info.task,
-            partial(self._feed, machine.answered, info.task),
-            partial(self._feed, machine.reset, info.task),
+            info.task, on_answer, partial(self._feed, machine.reset, info.task)
         )
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
@@ -145,6 +151,17 @@ class SimulatedWorker:
 
     def drain(self) -> None:
         self._feed(self._machine.drain)
+
+    def slow_link(self, at: float, delay_s: float) -> None:
+        """From that time on, each frame and each answer is held up for so long."""
+        self._slows_at, self._delay_s = at, delay_s
+
+    def _carry(self, deliver: Callable[[bytes], None], message: bytes) -> None:
+        self.frame_bytes += len(message)
+        if time.monotonic() < self._slows_at:
+            deliver(message)
+        else:
+            self._loop.call_later(self._delay_s, deliver, message)
 
     def _on_timer(self) -> None:
         self._timer_at = math.inf
@@ -173,7 +190,7 @@ class SimulatedWorker:
         while has_news:
             for instruction in machine.poll(now):
                 if isinstance(instruction, Send):
-                    self._channel.send(instruction.frame)
+                    self._carry(self._channel.send, instruction.frame)
                 elif isinstance(instruction, Tell):
                     self._slots.obey(instruction.orders, now)
                 elif isinstance(instruction, Spawn):

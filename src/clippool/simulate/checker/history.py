@@ -146,10 +146,27 @@ class JobHistory:
 
     @cached_property
     def redone(self) -> list[Json]:
-        """As its result lists them; until there is one, as its team was told."""
-        return (
-            self.result.get("redone") or [] if self.closed_views else [c.json for c in self.of("redo", 200)]
-        )
+        """As its result lists them; until there is one, as its team was told or could see."""
+        if self.closed_views:
+            return self.result.get("redone") or []
+        return [call.json for call in self.of("redo", 200)] + list(self._unanswered_redos())
+
+    def _unanswered_redos(self) -> Iterator[Json]:
+        """Those that took effect all the same, as a generation shows that no answer has named.
+
+        Each may have taken the shards that any request with no answer named, or whose workers it named.
+        """
+        answered = self.of("redo", 200)
+        known, told = {call.json["generation"] for call in answered}, [call.sent for call in answered]
+        asked = [call for call in self.of("redo") if call.sent not in told and not 400 <= call.status < 500]
+        for view in self.running if asked else ():
+            requests = [call.sent for call in asked if call.t0 < view.t1]
+            workers = {worker for request in requests for worker in request.get("workers", [])}
+            for generation in set(range(1, view.json["progress"]["generation"] + 1)) - known:
+                shards = [shard for request in requests for shard in shards_of(request.get("shards", []))]
+                shards += [one.shard for one in self.sent if workers & workers_of(one.report, one.worker)]
+                known.add(generation)
+                yield {"generation": generation, "shards": runs_of(shards)}
 
     @cached_property
     def _least_generations(self) -> dict[int, int]:

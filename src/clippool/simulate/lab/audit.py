@@ -28,6 +28,7 @@ from clippool.simulate.rollouts import summarize_each
 from clippool.simulate.team import digest_of
 
 INTERVALS = "interval", "interval_these_tasks"
+WAITS = "first_draw", "cross_check", "service"
 
 
 class Wrong(Exception):
@@ -43,6 +44,8 @@ class Audit:
     running_s: float  # the time for which its draws ran during the hold, trials aside
     wrong: str | None = None
     latency_s: float = math.inf
+    waits_s: dict[str, float] = field(default_factory=dict)  # that latency, by cause
+    plain_mean: float | None = None
     shift_se: float | None = None  # from the fault-free estimate
     false_se: float = 0  # the part of that shift that broken workers' counted scores make
     covers: dict[str, bool] = field(default_factory=dict)  # for each of `INTERVALS`
@@ -96,8 +99,10 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
         raise Wrong("it reads differently the second time")
     if why := why_not_pooled(result, read.spec, reports):
         raise Wrong(why)
-    draws = draws[~draws["is_trial"]]
-    draws = draws[np.lexsort((draws["starts_at"], _places(job, draws)))]
+    trials, draws = draws[draws["is_trial"]], draws[~draws["is_trial"]]
+    # Copies that are granted together start in any order, and their numbers say which is the first.
+    is_copied = lab.redundancy.startswith("replicate")
+    draws = draws[np.lexsort((draws["starts_at"], draws["number"] * is_copied, _places(job, draws)))]
     is_first = np.diff(_places(job, draws), prepend=-1) > 0
     counted = _find_counted(lab, job, reports, draws)
     reruns = draws[counted[~is_first[counted]]]
@@ -108,12 +113,36 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
         given_up=job.size - len(counted),
         stand_ins=int((~is_redone).sum()),
         redone=int(is_redone.sum()),
-        false_scores=int((draws["score"] != draws["passes"])[counted].sum()),
+        false_scores=int((draws["score"] != draws["true_score"])[counted].sum()),
     )
-    audit.latency_s = max(audit.seen.at - map_end(job, draws, draws[counted]), 0)
+    audit.waits_s = _waits_s(lab, audit.seen, draws, draws[counted], replaced, trials)
+    audit.latency_s = sum(audit.waits_s.values())
     audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
-    _compare(audit, result, draws[is_first], draws[counted])
-    _check_losses(audit, reports, replaced[~is_redone])
+    audit.plain_mean = result.plain_mean
+    _compare(lab, audit, result, draws[is_first], draws[counted])
+    if not lab.is_seeded:
+        _check_losses(audit, reports, replaced[~is_redone])
+    elif len(differing := reruns[(reruns["score"] != replaced["score"]) & ~is_redone]):
+        raise Wrong(f"the draws of {_named(job, _places(job, differing)[0])} do not follow its seed")
+
+
+def _waits_s(
+    lab: Lab, seen: Seen, draws: Draws, counted: Draws, replaced: Draws, trials: Draws
+) -> dict[str, float]:
+    """What the job waited for after its map phase. Each wait is put down to the first of these causes.
+
+    A first draw may run on after its stand-in has ended. A sound worker's trial may check another's score.
+    """
+    overdue_at = replaced["starts_at"] + overdue_after_s(counted["seconds"])
+    slow = [machine.number for machine in machines_of(lab) if machine.slowness > 1] if len(trials) else []
+    checks = trials[(trials["fate"] == SCORED) & ~np.isin(trials["machine"], slow)]
+    ends_at = (
+        map_end(seen.job, draws, counted),
+        np.minimum(replaced["ends_at"], overdue_at).max(initial=0),
+        checks["ends_at"][checks["ends_at"] < seen.at].max(initial=0),
+        seen.at,
+    )
+    return dict(zip(WAITS, np.diff(np.maximum.accumulate(ends_at).clip(max=seen.at)).tolist(), strict=True))
 
 
 def map_end(job: Planned, draws: Draws, counted: Draws) -> float:
@@ -195,16 +224,22 @@ def _check_losses(audit: Audit, reports: list[CountedReport], replaced: Draws) -
         raise Wrong(f"{len(replaced)} reruns count, but redrawn has only {redrawn}")
 
 
-def _compare(audit: Audit, result: Result, firsts: Draws, counted: Draws) -> None:
+def _compare(lab: Lab, audit: Audit, result: Result, firsts: Draws, counted: Draws) -> None:
     """With the truth, and with the fault-free run, in which each first draw ends on a sound worker."""
-    job, tasks = audit.seen.job, tasks_of(audit.seen.job.seed)
-    rates = tasks.task(np.arange(job.shards, dtype=np.uint64))[0]
-    scores = 1.0 * (np.random.default_rng(job.seed).random((job.shards, job.rollouts)) < rates[:, None])
-    scores[firsts["shard"], firsts["rollout"]] = firsts["passes"]  # any others never started
-    base = pool(*summarize_each(scores), job.rollouts, rollouts_per_shard=job.rollouts, value_range=(0, 1))
+    job, tasks = audit.seen.job, tasks_of(audit.seen.job.seed, lab.world)
+    shards, shape = np.arange(job.shards, dtype=np.uint64), (job.shards, job.rollouts)
+    rates, random = tasks.task(shards)[0], np.random.default_rng(job.seed)
+    scores = 1.0 * tasks.draw(shards[:, None], random.random(shape), random.standard_normal(shape))[0]
+    scores[firsts["shard"], firsts["rollout"]] = firsts["true_score"]  # any others never started
+    base = pool(
+        *summarize_each(scores),
+        job.rollouts,
+        rollouts_per_shard=job.rollouts,
+        value_range=tasks.world.value_range,
+    )
     if result.estimate is not None and base.estimate is not None and base.stderr:
         audit.shift_se = (result.estimate - base.estimate) / base.stderr
-        audit.false_se = float(counted["score"].mean() - counted["passes"].mean()) / base.stderr
+        audit.false_se = float((counted["score"] - counted["true_score"]).mean()) / base.stderr
     for name, truth in zip(INTERVALS, (tasks.truth, float(rates.mean())), strict=True):
         if fault_free := getattr(base, name):
             low, high = getattr(result, name) or result.interval or (math.inf, math.inf)

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-# How a draw ended: with a score, with its machine, or because it was stopped or the run was over.
+# How a draw ended: with a score, by a crash or with its machine, or by an order or the end of the run.
 SCORED, INTERRUPTED, STOPPED = range(3)
 
 _FIELDS = {
@@ -17,8 +17,9 @@ _FIELDS = {
     "machine": "H",
     "life": "H",
     "is_trial": "?",  # it was marked, before it started, as one that never counts
-    "passes": "?",  # what a sound worker would have said, had it run to its end
-    "score": "B",  # what this worker said, or would have
+    "number": "B",  # among its rollout's draws, up to 255
+    "true_score": "f",  # what a sound worker would have said, had it run to its end
+    "score": "f",  # what this worker said, or would have
     "starts_at": "d",
     "ends_at": "d",  # if it scored, when it was due to. So the load's lateness counts as latency
     "seconds": "f",  # its length as reported, which tells it from the rollout's other draws

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from clippool.simulate.gates import MAX_SHOWN_FAULTS, MIN_HEALTHY_COUNTED, MIN_NODES, Gate
-from clippool.simulate.lab.audit import INTERVALS, Audit
+from clippool.simulate.lab.audit import INTERVALS, WAITS, Audit
 from clippool.simulate.lab.machines import machines_of
 from clippool.simulate.lab.record import Record, Usage
 from clippool.simulate.lab.shape import RUNNING, SCORES_PER_S, Lab
@@ -27,14 +27,17 @@ Bound = Literal["at most", "at least", "within"]
 class Figure(msgspec.Struct, frozen=True):
     value: float  # null in JSON if it is infinite or unknown
     bound: Bound
-    limit: float
+    limit: float  # NaN if it has none
     met: bool
     note: str
 
     @classmethod
     def of(cls, value: float, bound: Bound, limit: float, note: str = "") -> "Figure":
         met = {"at most": value <= limit, "at least": value >= limit, "within": abs(value) < limit}[bound]
-        return cls(value, bound, limit, met, note)
+        return cls(value, bound, limit, met or math.isnan(limit), note)
+
+    def unlimited(self) -> "Figure":
+        return Figure.of(self.value, self.bound, math.nan, self.note)
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,6 +49,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     draws: dict[str, int]
     redrawn: dict[str, int]
     convicted: dict[str, int]  # machines that are broken, and others
+    waits: dict[str, dict[str, float]]  # the latency of the audited jobs, by cause
     receipts: dict[str, float]  # from the end of a single rollout until it was saved
     service: Usage | None
     valid: bool  # every gate is passed
@@ -53,28 +57,41 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def lines(self) -> Iterator[str]:
         lab = self.lab
-        yield (
-            f"lab at scale {lab.scale:g}, seed {lab.seed}: {self.jobs:,} jobs of {self.teams} teams on "
-            f"{lab.workers:,} machines ({lab.senders}), {lab.rollout_s:g} s a rollout, held {lab.hold_s:g} s"
-        )
+        if batch := lab.batch:
+            yield (
+                f"{lab.title}, seed {lab.seed}: {self.jobs:,} jobs of {batch.shards:,} x {batch.rollouts} "
+                f"rollouts of {lab.rollout_s:g} s ({lab.world}, {lab.function}, {lab.redundancy}), on "
+                f"{lab.workers:,} workers of {batch.slots} slots, of which {lab.slow_workers} are slow"
+            )
+        else:
+            yield (
+                f"lab at scale {lab.scale:g}, seed {lab.seed}: {self.jobs:,} jobs of {self.teams} teams on "
+                f"{lab.workers:,} machines ({lab.senders}), {lab.rollout_s:g} s a rollout, "
+                f"held {lab.hold_s:g} s"
+            )
         for name, one in self.figures.items():
             value = f"{one.value:,.0f}" if one.value >= 100 or name == "nodes" else f"{one.value:.3f}"
-            limit = f"{one.bound} {one.limit:,g}"
-            yield f"{'met' if one.met else 'MISSED':8}{name:30}{value:>9}  {limit:18}{one.note}".rstrip()
+            verdict, limit = "met" if one.met else "MISSED", f"{one.bound} {one.limit:,g}"
+            verdict, limit = ("", "") if math.isnan(one.limit) else (verdict, limit)
+            yield f"{verdict:8}{name:30}{value:>9}  {limit:18}{one.note}".rstrip()
         for gate in self.gates:
             yield f"{'passed' if gate.passed else 'FAILED':8}{gate.name}: {gate.detail}"
         yield f"draws: {_listed(self.draws)}"
         yield f"redrawn: {_listed(self.redrawn)}"
         yield f"convicted: {_listed(self.convicted)}; {lab.broken_workers} machines were broken"
+        for cause, waits in self.waits.items():
+            yield f"wait for the {cause.replace('_', ' ')}: {_spread(waits)}"
         if self.receipts:
-            yield "receipts: p50 {p50_s:.3f} s, p99 {p99_s:.3f} s, worst {max_s:.3f} s".format_map(
-                self.receipts
-            )
+            yield f"receipts: {_spread(self.receipts)}"
         if usage := self.service:
             yield f"service: {usage.cores:.2f} cores in the hold. Each reducer's cores and peak memory:"
             for node, cores in usage.cores_by_reducer.items():
                 each = zip(cores, usage.peak_bytes_by_reducer[node], strict=True)
                 yield f"  {node}: " + ", ".join(f"{used:.2f} and {peak / 1e6:,.0f} MB" for used, peak in each)
+
+
+def _spread(times: dict[str, float]) -> str:
+    return "p50 {p50_s:.3f} s, p99 {p99_s:.3f} s, worst {max_s:.3f} s".format_map(times)
 
 
 def _listed(counts: dict[str, int]) -> str:
@@ -84,9 +101,9 @@ def _listed(counts: dict[str, int]) -> str:
 def summarize(records: list[Record], audits: list[Audit]) -> Summary:
     first, lab = records[0], records[0].lab
     draws = sum((audit.draws for audit in audits), Counter[str]())
-    figures = dict(
-        [*_size(first, audits, draws), *_latency(audits), *_truth(audits), *_cost(lab, audits, draws)]
-    )
+    size = [] if lab.batch else _size(first, audits, draws)
+    every = *size, *_latency(audits), *_truth(lab, audits), *_cost(lab, audits, draws)
+    figures = {name: figure if _is_held_to(lab, name) else figure.unlimited() for name, figure in every}
     gates = list(_gates(records, audits, draws))
     receipts = [strain.receipts for record in records for strain in record.strains if any(strain.receipts)]
     is_valid = all(gate.passed for gate in gates)
@@ -99,10 +116,21 @@ def summarize(records: list[Record], audits: list[Audit]) -> Summary:
         draws=dict(draws),
         redrawn=dict(sum((Counter(audit.redrawn) for audit in audits), Counter[str]())),
         convicted=_convicted(lab, {worker for audit in audits for worker in audit.convicted}),
+        waits=_waits([audit for audit in audits if audit.waits_s]),
         receipts=percentiles_in(np.sum(receipts, axis=0)) if receipts else {},
         service=first.usage,
         valid=is_valid,
         met=is_valid and all(figure.met for figure in figures.values()),
+    )
+
+
+def _is_held_to(lab: Lab, name: str) -> bool:
+    """A shard function loses more than a rollout at a time. Crashes that go with the outcome leave a bias."""
+    if not lab.batch or name.endswith("_covers"):
+        return True
+    is_of_truth = name.startswith(("bias", "interval"))
+    return lab.function == "rollout" and not (
+        name.startswith("latency") or (is_of_truth and lab.failures_crash)
     )
 
 
@@ -127,6 +155,15 @@ def _percentile(values: Sequence[float], share: float) -> float:
     return sorted(values)[math.ceil(share * len(values)) - 1] if values else math.nan
 
 
+def _waits(audits: list[Audit]) -> dict[str, dict[str, float]]:
+    shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 1}
+    by_cause = {cause: [audit.waits_s[cause] for audit in audits] for cause in WAITS if audits}
+    return {
+        cause: {name: _percentile(waits_s, share) for name, share in shares.items()}
+        for cause, waits_s in by_cause.items()
+    }
+
+
 def _latency(audits: list[Audit]) -> Named:
     every = [audit.latency_s for audit in audits]
     whole = [audit.latency_s for audit in audits if not audit.draws["given_up"]]
@@ -140,10 +177,11 @@ def _latency(audits: list[Audit]) -> Named:
     yield "latency_worst_s", Figure.of(worst.latency_s, "at most", MAX_WORST_S, note)
 
 
-def _truth(audits: list[Audit]) -> Named:
+def _truth(lab: Lab, audits: list[Audit]) -> Named:
     """Jobs whose passes are slow are judged apart from the others, so that opposite biases cannot cancel."""
-    for parity, name in enumerate(("bias_se_slow_failures", "bias_se_slow_passes")):
-        own = [audit for audit in audits if audit.seen.job.seed % 2 == parity]
+    names = ("bias_se_slow_failures", "bias_se_slow_passes") if lab.world == "mixed" else ("bias_se",)
+    for parity, name in enumerate(names):
+        own = [audit for audit in audits if audit.seen.job.seed % len(names) == parity]
         shifts = [audit.shift_se for audit in own if audit.shift_se is not None]
         note = f"± {statistics.stdev(shifts) / math.sqrt(len(shifts)):.3f}" if len(shifts) > 1 else ""
         if note and (false_se := sum(audit.false_se for audit in own)):
@@ -162,10 +200,15 @@ def _truth(audits: list[Audit]) -> Named:
 def _cost(lab: Lab, audits: list[Audit], draws: Counter[str]) -> Named:
     most_time, most_extra = COST_LIMITS_IF_BROKEN if lab.broken_workers else COST_LIMITS
     seen = [audit.seen for audit in audits]
-    took_s = [one.at - one.job.arrives_at if one.status == "final" else math.inf for one in seen]
+    took_s = [one.took_s for one in seen]
     ideal_s = [one.job.ends_at - one.job.arrives_at for one in seen]
-    for name, weights in ("time", None), ("time_by_size", [one.job.size for one in seen]):
-        ours, ideal = statistics.fmean(took_s, weights), statistics.fmean(ideal_s, weights)
+    sizes = [one.job.size for one in seen]
+    times = {"time": (statistics.fmean(took_s), statistics.fmean(ideal_s))}
+    if lab.batch:
+        times["time_of_last_job"] = max(took_s), max(ideal_s)
+    else:
+        times["time_by_size"] = statistics.fmean(took_s, sizes), statistics.fmean(ideal_s, sizes)
+    for name, (ours, ideal) in times.items():
         yield name, Figure.of(ours / ideal, "at most", most_time, f"{ours:.1f} s, and ideally {ideal:.1f}")
     extra = (draws["started"] - draws["interrupted"]) / draws["planned"] - 1
     yield "extra_rollouts", Figure.of(extra if extra >= 0 else math.nan, "at most", most_extra)
@@ -184,7 +227,7 @@ def _gates(records: list[Record], audits: list[Audit], draws: Counter[str]) -> I
         yield Gate(
             "reducers", not usage.restarted, f"{usage.restarted} died by themselves, and were restarted"
         )
-    busy, late_s, cores, _ = zip(*(strain for record in records for strain in record.strains), strict=True)
+    busy, late_s, cores, *_ = zip(*(strain for record in records for strain in record.strains), strict=True)
     detail = (
         f"{len(cores)} processes used {sum(cores):.2f} cores; the worst was {max(busy):.0%} busy, "
         f"and {max(late_s):.3f} s late at p99"

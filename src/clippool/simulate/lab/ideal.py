@@ -2,8 +2,8 @@
 
 It has no delays, and uses only sound machines, each for as long as it lives. It cannot see ahead: it starts
 rollouts without knowing their lengths, and loses draws when the fleet does, which it starts again at once.
-It serves jobs in the order of `docs/internals/scheduling.md`, and gives up the overdue draws that a job can
-spare.
+It serves jobs in the scheduler's order, or a batch's one after another, and gives up the overdue draws that a
+job can spare.
 
 A job arrives whenever this schedule has too few open, or is about to run out of work. So the arrivals are
 fixed before the run, and do not slow down when the service does.
@@ -22,8 +22,8 @@ import numpy as np
 
 from clippool.simulate.lab.draws import DRAW, INTERRUPTED, SCORED, STOPPED, Draws, by_job, joined
 from clippool.simulate.lab.machines import Machine, machines_of
-from clippool.simulate.lab.shape import SMALLEST_JOB, TEAMS, Lab
-from clippool.simulate.lab.tasks import Tasks, overdue_after_s
+from clippool.simulate.lab.shape import SMALLEST_JOB, TEAMS, Batch, Lab
+from clippool.simulate.lab.tasks import WORLDS, Tasks, overdue_after_s
 
 TICKS = 50  # in a mean rollout. A slot is filled at the tick nearest to its draw's end, so no time is lost
 SHARD_SIZES, MOST_SHARDS = (1, 4, 10, 20), 50_000
@@ -49,7 +49,15 @@ class Planned(NamedTuple):
 
 
 def plan_of(lab: Lab) -> Iterator[tuple[Planned, Draws]]:
-    return ideal_schedule(lab, machines_of(lab), jobs_of(lab))
+    return ideal_schedule(lab, machines_of(lab), _batch_jobs(lab, lab.batch) if lab.batch else jobs_of(lab))
+
+
+def _batch_jobs(lab: Lab, batch: Batch) -> Iterator[Planned]:
+    chance = Random(f"{lab.seed}/jobs")
+    return (
+        Planned(number, 0, chance.getrandbits(62), batch.shards, batch.rollouts)
+        for number in range(batch.jobs)
+    )
 
 
 def jobs_of(lab: Lab) -> Iterator[Planned]:
@@ -74,7 +82,8 @@ class _Waiting:
 class _Queue:
     """The jobs that have rollouts to start. Teams get equal shares of the free slots."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_in_order: bool) -> None:
+        self._is_in_order = is_in_order
         self.jobs: dict[int, _Waiting] = {}
         self.rollouts = 0
         self._by_age: list[list[_Waiting]] = [[] for _ in range(TEAMS)]
@@ -103,6 +112,8 @@ class _Queue:
                         yield waiting.job, range(waiting.left, waiting.left + count)
 
     def _split(self, jobs: list[_Waiting], slots: int) -> list[tuple[_Waiting, int]]:
+        if self._is_in_order:
+            return [(jobs[0], slots)]
         oldest, smallest = jobs[0], min(jobs, key=lambda each: each.job.shards)
         small = round(SMALL_TURNS * slots) if SMALLER * smallest.job.shards <= oldest.job.shards else 0
         in_turn = round(WAITING_TURNS * slots)
@@ -117,7 +128,7 @@ class _Fleet:
     """The sound slots at each tick, and what becomes of the draws that start on them."""
 
     def __init__(self, lab: Lab, machines: Iterable[Machine]) -> None:
-        self.tick_s, self._rollout_s = lab.rollout_s / TICKS, lab.rollout_s
+        self.tick_s, self._rollout_s, self._world = lab.rollout_s / TICKS, lab.rollout_s, lab.world
         self._random = np.random.default_rng(lab.seed)
         last = round(lab.horizon_s / self.tick_s)
         changes, lost = np.zeros((2, last + 1))
@@ -145,11 +156,11 @@ class _Fleet:
         draws["job"], draws["shard"], draws["rollout"] = jobs, places // sizes, places % sizes
         while count := len(draws):
             chances = self._random.random(count), self._random.standard_normal(count)
-            passes, lengths = Tasks.of(seeds).draw(draws["shard"].astype(np.uint64), *chances)
+            scores, lengths = Tasks.of(seeds, self._world).draw(draws["shard"].astype(np.uint64), *chances)
             fatal = self._hazard.take(ticks, mode="clip") + self._random.exponential(size=count)
             dies = np.searchsorted(self._hazard, fatal, side="right")
             is_lost = (dies < ticks + lengths * TICKS) & (dies < len(self._hazard))
-            draws["passes"] = draws["score"] = passes
+            draws["true_score"] = draws["score"] = scores
             draws["starts_at"] = ticks * self.tick_s
             draws["seconds"] = np.where(is_lost, (dies - ticks) * self.tick_s, lengths * self._rollout_s)
             draws["ends_at"] = draws["starts_at"] + draws["seconds"]
@@ -163,7 +174,7 @@ def ideal_schedule(
     lab: Lab, machines: Iterable[Machine], jobs: Iterator[Planned]
 ) -> Iterator[tuple[Planned, Draws]]:
     """Each job that arrives before the hold ends, with its times and its draws, once all have started."""
-    fleet, queue = _Fleet(lab, machines), _Queue()
+    fleet, queue = _Fleet(lab, machines), _Queue(bool(lab.batch))
     ends: list[float] = []  # a heap, of the open jobs that have left the queue
     freed, running = np.zeros(1, np.int64), 0  # `freed` counts the slots that come free at each later tick
     for tick in itertools.count():
@@ -172,9 +183,10 @@ def ideal_schedule(
         while ends and ends[0] <= now + fleet.tick_s:
             heapq.heappop(ends)
         wanted = lab.open_jobs * min((tick + 1) / TICKS, 1)
-        while now < lab.hold[1] and (
-            len(queue.jobs) + len(ends) < wanted or queue.rollouts < LEAST_QUEUE * slots
-        ):
+        if lab.batch:
+            wanted = math.inf if now >= lab.hold[0] else -math.inf
+        least = 0 if lab.batch else LEAST_QUEUE * slots
+        while now < lab.hold[1] and (len(queue.jobs) + len(ends) < wanted or queue.rollouts < least):
             if not (job := next(jobs, None)):
                 break
             queue.add(job._replace(arrives_at=now))
@@ -191,14 +203,14 @@ def ideal_schedule(
             (waiting := queue.jobs[number]).draws.append(own.copy())
             if not waiting.left:
                 own = joined(queue.jobs.pop(number).draws)
-                heapq.heappush(ends, ends_at := _close(own))
+                heapq.heappush(ends, ends_at := _close(own, WORLDS[lab.world].is_cost))
                 yield waiting.job._replace(ends_at=ends_at), own
 
 
-def _close(draws: Draws) -> float:
+def _close(draws: Draws, has_no_range: bool) -> float:
     """When a job with these draws ends. The ones that it gives up are marked as stopped then."""
     last = draws[draws["fate"] == SCORED]
-    spared = int(MAX_SHIFT * last["score"].std() * math.sqrt(len(last)))
+    spared = 0 if has_no_range else int(MAX_SHIFT * last["score"].std() * math.sqrt(len(last)))
     ends_at, earliest = math.inf, np.sort(last["ends_at"])[-1 - spared]
     while True:  # a draw that is given up has not finished, which lowers the age at which others are overdue
         overdue_at = last["starts_at"] + overdue_after_s(last["seconds"][last["ends_at"] <= ends_at])

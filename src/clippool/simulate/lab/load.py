@@ -21,6 +21,7 @@ class Strain(NamedTuple):
     )
     cores: float  # that it used during the hold
     receipts: Sequence[int] = ()  # a `histogram` of how long its single rollouts took to be saved
+    frame_bytes: int = 0  # of its workers' frames and their answers
 
 
 class Clock:

@@ -6,7 +6,7 @@ from functools import lru_cache
 from random import Random
 from typing import NamedTuple
 
-from clippool.simulate.lab.shape import RUNNING, ZONES, Lab
+from clippool.simulate.lab.shape import RUNNING, ZONES, Batch, Lab
 
 SPARE = 1.1  # slots for each rollout that should be running, since some are faulty or being replaced
 FEWEST_SLOTS, MOST_SLOTS = 32, 128
@@ -34,43 +34,68 @@ class Machine(NamedTuple):
     slowness: float = 1
     breaks_at: float = math.inf
     lost_passes: float = 0
+    link_slows_at: float = math.inf
 
 
 @lru_cache(maxsize=1)
 def machines_of(lab: Lab) -> list[Machine]:
-    """Half of the preemptions come with notice, and half in waves without.
-
-    Slow and broken machines are lost only with their zone, since a new name would hide what they had done.
-    """
-    chance = Random(f"{lab.seed}/machines")
+    """Slow and broken machines are lost only with their zone: a new name would hide what they had done."""
+    chance, batch = Random(f"{lab.seed}/machines"), lab.batch
     order = chance.sample(range(lab.workers), lab.workers)
-    faulty = lab.broken_workers + round(lab.slow * lab.workers)
+    faulty = lab.broken_workers + lab.slow_workers
     broken, slow, sound = order[: lab.broken_workers], order[lab.broken_workers : faulty], order[faulty:]
-    hazard = lab.preempted / (1 - lab.preempted) / 2  # of each kind, in a mean rollout's time
+    losses, zones = _losses(lab, sound, chance), batch.zones if batch else ZONES
+    machines = [
+        Machine(number, slots, _lives(lab, number % zones, losses[number], chance))
+        for number, slots in enumerate([batch.slots] * batch.workers if batch else _sizes(lab))
+    ]
+    for number in slow:
+        machines[number] = machines[number]._replace(slowness=SLOWNESS)
+    for turn, number in enumerate(broken):
+        at, share = chance.uniform(0, sum(lab.hold) / 2), LOST_PASSES[turn % len(LOST_PASSES)]
+        at, share = (0, LOST_PASSES[0]) if batch else (at, share)
+        machines[number] = machines[number]._replace(breaks_at=at, lost_passes=share)
+    if batch:
+        _strike(lab, batch, machines, chance)
+    return machines
+
+
+def _losses(lab: Lab, sound: list[int], chance: Random) -> list[list[tuple[float, float]]]:
+    """By machine, each one's time and its notice. In a batch, a wave takes one whole zone."""
+    hazard = lab.preempted / (1 - lab.preempted)  # in a mean rollout's time
 
     def times(rate: float) -> Iterator[float]:
         at = 0.0
         while rate and (at := at + chance.expovariate(rate / lab.rollout_s)) < lab.horizon_s:
             yield at
 
-    losses: list[list[tuple[float, float]]] = [[] for _ in order]  # each one's time, and its notice
-    wave = min(max(round(WAVE_SHARE * len(sound)), SMALLEST_WAVE), len(sound))
-    for at in times(hazard * len(sound) / wave):
-        for number in chance.sample(sound, wave):
+    losses: list[list[tuple[float, float]]] = [[] for _ in range(lab.workers)]
+    size = min(max(round(WAVE_SHARE * len(sound)), SMALLEST_WAVE), len(sound))
+    zones = lab.batch.zones if lab.batch else 0
+    for at in times(hazard * lab.in_waves * (zones or len(sound) / size)):
+        zone = chance.randrange(zones) if zones else None
+        wave = [one for one in sound if one % zones == zone] if zones else chance.sample(sound, size)
+        for number in wave:
             losses[number].append((at, 0))
     for number in sound:
-        losses[number] += [(at, NOTICE * lab.rollout_s) for at in times(hazard)]
+        losses[number] += [(at, NOTICE * lab.rollout_s) for at in times(hazard * (1 - lab.in_waves))]
         losses[number] += [(at, 0) for at in times(lab.crashed)]
-    machines = [
-        Machine(number, slots, _lives(lab, number % ZONES, losses[number], chance))
-        for number, slots in enumerate(_sizes(lab))
-    ]
-    for number in slow:
-        machines[number] = machines[number]._replace(slowness=SLOWNESS)
-    for turn, number in enumerate(broken):
-        at, share = chance.uniform(0, sum(lab.hold) / 2), LOST_PASSES[turn % len(LOST_PASSES)]
-        machines[number] = machines[number]._replace(breaks_at=at, lost_passes=share)
-    return machines
+    return losses
+
+
+def _strike(lab: Lab, batch: Batch, machines: list[Machine], chance: Random) -> None:
+    """The batch's own fault, at a random moment of the work."""
+    struck = chance.sample(machines, round(batch.faulty * batch.workers) * (batch.fault != "none"))
+    moments = [lab.hold[0] + chance.uniform(0.1, 0.95) * lab.hold_s for _ in struck]
+    if batch.fault == "rack" and struck:
+        struck = machines[:: batch.zones]
+        moments = moments[:1] * len(struck)
+    for machine, at in zip(struck, moments, strict=True):
+        if batch.fault == "link":
+            machines[machine.number] = machine._replace(link_slows_at=at)
+        else:
+            *before, last = (life for life in machine.lives if life.starts_at < at)
+            machine.lives[:] = *before, last._replace(dies_at=min(last.dies_at, at))
 
 
 def _sizes(lab: Lab) -> list[int]:
@@ -85,7 +110,7 @@ def _sizes(lab: Lab) -> list[int]:
 
 def _lives(lab: Lab, zone: int, losses: list[tuple[float, float]], chance: Random) -> list[Life]:
     """The lost zone's workers are replaced in the other zones."""
-    lives, starts_at = [], chance.uniform(0, lab.rollout_s)
+    lives, starts_at = [], 0 if lab.batch else chance.uniform(0, lab.rollout_s)
     with_zone = [(lab.zone_lost_at, 0.0)] if lab.loses_zone and zone == lab.lost_zone else []
     for at, notice_s in sorted(losses + with_zone):
         if at > starts_at:

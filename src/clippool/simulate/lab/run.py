@@ -11,26 +11,29 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from clippool.client import Client
 from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.node.admin import tokens as named_tokens
 from clippool.node.admin.operations import operate
 from clippool.node.local import HEALTHY_TIMEOUT_S, LocalCluster
-from clippool.simulate.lab.audit import audit_jobs
+from clippool.simulate.lab.audit import Audit, audit_jobs
 from clippool.simulate.lab.draws import DRAW
-from clippool.simulate.lab.figures import Summary, summarize
 from clippool.simulate.lab.ideal import Planned, plan_of
 from clippool.simulate.lab.load import Strain
+from clippool.simulate.lab.machines import machines_of
 from clippool.simulate.lab.record import Record, Usage, read_records
 from clippool.simulate.lab.sandboxes import run_sandboxes
-from clippool.simulate.lab.shape import ROLLOUT_S, TEAMS, ZONES, Lab, zone_name
+from clippool.simulate.lab.shape import TEAMS, ZONES, Lab, zone_name
 from clippool.simulate.lab.teams import Seen, run_teams
 from clippool.simulate.lab.workers import run_workers
 from clippool.simulate.meter import Meter
 from clippool.simulate.processes import Child
 from clippool.simulate.run import MAX_AUDITORS, START_DELAY_S, Placement, Tell, own_cluster
 
-PROCESSES = 8  # of workers or sandboxes, at scale 1
+DRAWS_PER_PROCESS_S, FRAME_COST = 5_000, 3  # the first takes about a third of a core. The second is in draws
+BEATS_PER_ROLLOUT, MOST_BEATS_A_SECOND = 10, 4
 PATIENCE, LEAST_PATIENCE_S = 2, 120  # teams wait for this many times the ideal run, and this much more
 LOOK_EVERY_S = 2
 DRAWS_PER_AUDITOR = 100_000
@@ -66,7 +69,8 @@ def run_part(
     """Leaves its logs and its `Record` in the folder. Jobs get `drain_s` after the hold in which to end."""
     jobs = sorted(job for job, _ in plan_of(lab))
     ideal_s = max(job.ends_at for job in jobs)
-    gives_up_at = PATIENCE * ideal_s + LEAST_PATIENCE_S if drain_s is None else lab.hold[1] + drain_s
+    ample_s = lab.horizon_s if lab.batch else PATIENCE * ideal_s
+    gives_up_at = ample_s + LEAST_PATIENCE_S if drain_s is None else lab.hold[1] + drain_s
     tell(
         f"{len(jobs):,} jobs of {sum(job.size for job in jobs):,} rollouts. The hold is from {lab.hold[0]:g} "
         f"to {lab.hold[1]:g} s, and the ideal schedule ends at {ideal_s:.0f} s"
@@ -108,8 +112,8 @@ def run_part(
     ).write(folder)
 
 
-def judge(folder: Path, tokens: Sequence[str]) -> Summary:
-    """Audit the run whose parts are all in this folder. The cluster must still have its jobs."""
+def audit_run(folder: Path, tokens: Sequence[str]) -> tuple[list[Record], list[Audit]]:
+    """Of the run whose parts are all in this folder. The cluster must still have its jobs."""
     records = read_records(folder)
     lab, seen, logs = records[0].lab, records[0].seen, [folder / name for one in records for name in one.logs]
     needed = math.ceil(sum(one.job.size for one in seen) / DRAWS_PER_AUDITOR)
@@ -117,7 +121,10 @@ def judge(folder: Path, tokens: Sequence[str]) -> Summary:
     with contextlib.ExitStack() as stack:
         shares = [slice(first, None, count) for first in range(count)]
         auditors = [_spawn(stack, audit_jobs, lab, seen, logs, tokens, share) for share in shares]
-        return summarize(records, [audit for child in auditors for audit in child.receive()])
+        audits = [audit for child in auditors for audit in child.receive()]
+    with contextlib.suppress(OSError):
+        (folder / "jobs.json").write_bytes(msgspec.json.encode(audits))
+    return records, audits
 
 
 def _spawn(stack: contextlib.ExitStack, *args: Any) -> Child:
@@ -126,7 +133,9 @@ def _spawn(stack: contextlib.ExitStack, *args: Any) -> Child:
 
 def _shares(lab: Lab, where: Placement) -> list[slice]:
     """The machines of each of this part's processes."""
-    needed = math.ceil(PROCESSES * lab.scale * max(ROLLOUT_S / lab.rollout_s, 1) / where.parts)
+    draws_a_second = sum(machine.slots for machine in machines_of(lab)) / lab.rollout_s
+    frames_a_second = lab.workers * min(max(BEATS_PER_ROLLOUT / lab.rollout_s, 1), MOST_BEATS_A_SECOND)
+    needed = math.ceil((draws_a_second + FRAME_COST * frames_a_second) / DRAWS_PER_PROCESS_S / where.parts)
     count = where.processes or min(needed, len(os.sched_getaffinity(0)))
     return [slice(where.part + where.parts * number, None, where.parts * count) for number in range(count)]
 

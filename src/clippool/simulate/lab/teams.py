@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Sequence
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
@@ -12,6 +13,7 @@ from clippool.model.errors import ClippoolError
 from clippool.simulate.lab.ideal import Planned
 from clippool.simulate.lab.load import Clock, Strain
 from clippool.simulate.lab.shape import TEAMS, Lab
+from clippool.simulate.lab.tasks import WORLDS
 from clippool.simulate.processes import wait_for_start
 from clippool.simulate.team import digest_of
 
@@ -27,11 +29,22 @@ class Seen(NamedTuple):
     at: float
     digest: bytes = b""
 
+    @property
+    def took_s(self) -> float:
+        return self.at - self.job.arrives_at if self.status == "final" else math.inf
+
 
 def spec_of(lab: Lab, job: Planned) -> dict[str, Any]:
-    spec = {"shards": job.shards, "rollouts_per_shard": job.rollouts, "value_range": (0, 1), "seed": job.seed}
-    who = {"task": lab.name} if lab.senders == "workers" else {"assignment": "random"}
-    return {**spec, **who, "deadline_s": max(2 * lab.horizon_s, MIN_DEADLINE_S)}
+    spec: dict[str, Any] = {"shards": job.shards, "rollouts_per_shard": job.rollouts, "seed": job.seed}
+    spec |= {
+        "value_range": WORLDS[lab.world].value_range,
+        "deadline_s": max(2 * lab.horizon_s, MIN_DEADLINE_S),
+    }
+    if lab.batch and lab.batch.min_coverage:
+        spec["min_coverage"] = lab.batch.min_coverage
+    if lab.senders != "workers":
+        return spec | {"assignment": "random"}
+    return spec | {"task": lab.name, "redundancy": lab.redundancy, "seeded": lab.is_seeded}
 
 
 async def run_teams(
@@ -48,6 +61,13 @@ async def run_teams(
             with contextlib.suppress(ClippoolError, TimeoutError):
                 await asyncio.wait_for(client.job(lab.job_id(job.number)).cancel(), CANCEL_S)
 
+    async def follow_all() -> None:
+        rest = jobs
+        if lab.batch and lab.batch.is_warmed:
+            await follow(jobs[0])
+            rest = [job._replace(arrives_at=clock.now()) for job in jobs[1:]]
+        await asyncio.gather(*map(follow, rest))
+
     async def pass_on() -> None:
         for _ in jobs:  # from a thread, since the parent reads nothing while it kills a zone
             await asyncio.to_thread(parent.send, await unsent.get())
@@ -57,7 +77,7 @@ async def run_teams(
         for client in clients:
             await (await stack.enter_async_context(client)).connect()
         clock, unsent = Clock(await wait_for_start(parent), lab.hold), asyncio.Queue[Seen]()
-        await asyncio.gather(pass_on(), *map(follow, jobs))
+        await asyncio.gather(pass_on(), follow_all())
         return clock.stop()
 
 

@@ -7,18 +7,22 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, BinaryIO
 
+import numpy as np
+
 from clippool.cell.trials import FIRST_TRIAL
 from clippool.client.transport.address import Access
 from clippool.simulate.lab.draws import INTERRUPTED, SCORED, STOPPED, pack_draw
 from clippool.simulate.lab.load import Clock, Strain, first_of, until_told
 from clippool.simulate.lab.machines import Life, Machine, machines_of
 from clippool.simulate.lab.shape import Lab, job_index, zone_name
-from clippool.simulate.lab.tasks import tasks_of
+from clippool.simulate.lab.tasks import tasks_of, two_uniforms
 from clippool.simulate.processes import wait_for_start
 from clippool.simulate.worker import SimulatedWorker
 from clippool.wire.fleet import Brief
 from clippool.wire.work import WorkerInfo
 from clippool.worker.seated.messages import Grant
+
+LINK_DELAY_SHARDS = 5  # a slow link holds each message for as long as this many shards take
 
 
 class LoggedRollouts:
@@ -26,18 +30,23 @@ class LoggedRollouts:
 
     def __init__(self, lab: Lab, machine: Machine, life: int, start: float, log: BinaryIO) -> None:
         self._lab, self._machine, self._life, self._start, self._log = lab, machine, life, start, log
-        self._running: dict[int, tuple[Any, ...]] = {}  # a draw's fields up to `starts_at`, by its grant's id
+        self._running: dict[int, tuple[Any, ...]] = {}  # by id: fields up to `starts_at`, and if it crashes
 
-    def begin(self, brief: Brief, grant: Grant, at: float) -> tuple[float, float]:
-        machine, now, (shard, index) = self._machine, at - self._start, divmod(grant.rollout, brief.per_shard)
-        passes, length = tasks_of(brief.seed).draw(shard, random.random(), random.gauss())
-        score = passes and (now < machine.breaks_at or random.random() >= machine.lost_passes)
+    def begin(self, brief: Brief, grant: Grant, at: float) -> tuple[float | None, float]:
+        lab, machine, (shard, index) = self._lab, self._machine, divmod(grant.rollout, brief.per_shard)
+        luck = two_uniforms(brief.seed + 1, grant.rollout)[0] if lab.is_seeded else random.random()
+        drawn, length = tasks_of(brief.seed, lab.world).draw(shard, luck, random.gauss())
+        score = true_score = float(drawn if isinstance(drawn, bool) else np.float32(drawn))  # as it is logged
+        if at - self._start >= machine.breaks_at and random.random() < machine.lost_passes:
+            score = 0.0
+        crashes = bool(lab.failures_crash) and not true_score and random.random() < lab.failures_crash
         which = job_index(brief.id), shard, index, machine.number, self._life
-        self._running[grant.id] = *which, grant.draw >= FIRST_TRIAL, passes, score, at
-        return float(score), at + length * self._lab.rollout_s * machine.slowness
+        marks = grant.draw >= FIRST_TRIAL, min(grant.draw, 255)
+        self._running[grant.id] = *which, *marks, true_score, score, at, crashes
+        return None if crashes else score, at + length * lab.rollout_s * machine.slowness
 
     def end(self, brief: Brief, grant: Grant, at: float) -> str:
-        self._write(grant, at, SCORED)
+        self._write(grant, at, INTERRUPTED if self._running[grant.id][-1] else SCORED)
         return f"s3://transcripts/{brief.id}/{grant.rollout}/{grant.draw}"
 
     def stop(self, brief: Brief, grant: Grant, at: float) -> None:
@@ -45,7 +54,7 @@ class LoggedRollouts:
         self._write(grant, at, INTERRUPTED if has_died else STOPPED)
 
     def _write(self, grant: Grant, at: float, fate: int) -> None:
-        *draw, started_at = self._running.pop(grant.id)
+        *draw, started_at, _ = self._running.pop(grant.id)
         self._log.write(pack_draw(*draw, started_at - self._start, at - self._start, at - started_at, fate))
 
 
@@ -54,6 +63,8 @@ async def run_workers(parent: Connection, lab: Lab, share: slice, file: Path) ->
     logging.disable(logging.WARNING)
     machines, access = machines_of(lab)[share], Access.of(None, None, None)
     clock = Clock(await wait_for_start(parent), lab.hold)
+
+    frame_bytes: list[int] = []
 
     async def end(worker: SimulatedWorker, life: Life) -> None:
         if life.drains_at < life.dies_at:
@@ -66,9 +77,16 @@ async def run_workers(parent: Connection, lab: Lab, share: slice, file: Path) ->
             await clock.until(life.starts_at)
             name, zone = lab.worker_name(machine.number, number), zone_name(life.zone)
             info = WorkerInfo(name, lab.name, zone, machine.slots, run_id=secrets.token_hex(4))
-            worker = SimulatedWorker(access, info, LoggedRollouts(lab, machine, number, clock.start, log))
-            await first_of(worker.run(), end(worker, life))
+            rollouts = LoggedRollouts(lab, machine, number, clock.start, log)
+            worker = SimulatedWorker(access, info, rollouts, lab.function)
+            if lab.batch:
+                delay_s = LINK_DELAY_SHARDS * lab.batch.rollouts * lab.rollout_s
+                worker.slow_link(clock.start + machine.link_slows_at, delay_s)
+            try:
+                await first_of(worker.run(), end(worker, life))
+            finally:
+                frame_bytes.append(worker.frame_bytes)
 
     with file.open("wb") as log:
         await until_told(parent, map(play, machines))
-    return clock.stop()
+    return clock.stop()._replace(frame_bytes=sum(frame_bytes))
