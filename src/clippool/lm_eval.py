@@ -21,7 +21,7 @@ from clippool.model import datasets
 from clippool.model.errors import Invalid
 from clippool.model.preparing import Preparing, setting_up
 from clippool.model.samples import FIRST_FILTER
-from clippool.model.shard import Shard
+from clippool.model.shard import InOrder, Shard
 
 PASS_OR_FAIL = {"acc", "acc_norm", "exact_match"}  # precision weights leave these alone
 DEFAULT_DEADLINE_S = 7 * 86_400
@@ -171,13 +171,7 @@ class ShardFunction(Preparing):
             self._loaded.clear()  # first, since two may not fit in memory
             self._loaded[model] = self._load_model(model)
 
-    def __call__(self, shard: Shard) -> Iterator[Scores] | list[Scores]:
-        """A job keeps each score of a generator, and only the mean of a list. A batch must be a list."""
-        if self._per_shard == 1:
-            return (self._evaluate(shard)[0] for _ in shard.rollout_seeds)
-        return self._evaluate(shard)
-
-    def _evaluate(self, shard: Shard) -> list[Scores]:
+    def __call__(self, shard: Shard) -> list[Scores]:
         self.prepare(shard.params)
         (name, documents), metrics = self._shards[shard.index], self._metrics
         (task := self._tasks[name]).set_fewshot_seed(FEWSHOT_SEED + shard.index)
@@ -194,7 +188,7 @@ class ShardFunction(Preparing):
             if (chosen := self._filter or filters[0]) not in filters:
                 raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
         scored = (one for one in results["samples"][name] if one["filter"] == chosen)
-        return [{metric: _score_of(one[metric]) for metric in metrics if metric in one} for one in scored]
+        return InOrder({each: _score_of(one[each]) for each in metrics if each in one} for one in scored)
 
 
 def _score_of(value: Any) -> float | None:

@@ -5,9 +5,8 @@ import itertools
 import math
 from functools import partial
 
-from clippool.worker.machine import Call, Share, WorkerMachine
-
 from clippool.simulate.sleeping import SleepingRunner
+from clippool.worker.machine import Call, Share, WorkerMachine
 
 LOST = object()  # the answer to a call that failed
 

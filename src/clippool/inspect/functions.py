@@ -219,7 +219,7 @@ class _Rollouts(_Suite):
         if not is_ready:  # a wait would count toward the rollout's time limit
             self._wait_for_load(one)
             if not self._preparing:
-                self._patience.note_start(one.job)
+                self._patience.note_start(one.job, time.monotonic())
                 self._unload_unused()
                 self._preparing = asyncio.create_task(self._prepare_for(one))
             raise RetryLater(PREPARING_RETRY_S)
@@ -248,7 +248,7 @@ class _Rollouts(_Suite):
             gc.collect()
 
     def _wait_for_load(self, one: Rollout) -> None:
-        if self._preparing and self._patience.has_run_out(one.job):
+        if self._preparing and self._patience.has_run_out(one.job, time.monotonic()):
             self._preparing.cancel()  # its thread cannot be stopped, and is left behind
             self._preparing = None
 

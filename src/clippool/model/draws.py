@@ -83,6 +83,7 @@ class Runner(msgspec.Struct, frozen=True, array_like=True, gc=False):
     run_id: str = ""
     version: str = ""  # of the task's code
     source: Provenance | None = None  # of sent rows, if it says more than a team can. It has no `uri`
+    runs_shards: bool = False  # its function is a shard function
 
     @property
     def workers(self) -> tuple[str, ...]:

@@ -1,9 +1,8 @@
 """What a function loads before its first draw, as a model, and when a worker gives up on that."""
 
 import math
-import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -46,33 +45,37 @@ class Patience:
     doubles with each load that is given up, so that a slow one still ends among jobs that come and go.
     """
 
-    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
-        self._clock, self._wait_s = clock, FIRST_PATIENCE_S
-        self._job, self._started_at, self._due_at = "", 0.0, 0.0
-        self._kept_until = self._used_until = -math.inf
+    def __init__(self) -> None:
+        self._job, self._started_at, self._due_at, self._wait_s = "", 0.0, 0.0, FIRST_PATIENCE_S
 
-    def note_start(self, job: str) -> None:
-        self._job = job
-        self._started_at = self._due_at = self._clock()
+    def note_start(self, job: str, now: float) -> None:
+        self._job, self._started_at, self._due_at = job, now, now
 
     def note_end(self) -> None:
-        now, self._wait_s = self._clock(), FIRST_PATIENCE_S
-        self._used_until = self._due_at + self._wait_s  # by then its job has asked again
-        self._kept_until = now + KEPT_FOR_LOADS * (now - self._started_at)
+        self._wait_s = FIRST_PATIENCE_S
 
-    def note_use(self) -> None:
-        self._used_until = min(self._clock() + IDLE_S, self._kept_until)
-
-    def is_in_use(self) -> bool:
-        """Whether another load should wait, or jobs that take turns would leave time for little else."""
-        return self._clock() < self._used_until
-
-    def has_run_out(self, waiting_job: str) -> bool:
-        """Call it whenever a job's attempt is handed back because of the load."""
-        now = self._clock()
+    def has_run_out(self, waiting_job: str, now: float) -> bool:
+        """Call it whenever a job's draws are turned away because of the load."""
         if waiting_job == self._job:
             self._due_at = now + min(now - self._started_at, MAX_REST_S)
         elif now >= self._due_at + self._wait_s:
             self._due_at, self._wait_s = now, 2 * self._wait_s
             return True
         return False
+
+
+class Tenure:
+    """What is loaded is kept while it has work, or jobs that take turns would leave time for little else."""
+
+    def __init__(self) -> None:
+        self._kept_until = self._used_until = -math.inf
+
+    def note_load(self, began_at: float, now: float) -> None:
+        self._used_until = now + FIRST_PATIENCE_S  # by then its job has asked again
+        self._kept_until = now + KEPT_FOR_LOADS * (now - began_at)
+
+    def note_use(self, now: float) -> None:
+        self._used_until = min(now + IDLE_S, self._kept_until)
+
+    def is_in_use(self, now: float) -> bool:
+        return now < self._used_until

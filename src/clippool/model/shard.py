@@ -25,6 +25,10 @@ class Shard:
     rollout_seeds: tuple[int, ...]
 
 
+class InOrder(list[Any]):
+    """A shard function's scores, if they are surely in the order of its seeds and not of finishing."""
+
+
 @dataclass(frozen=True, slots=True)
 class Rollout:
     """The argument of a rollout function: rollout number `index` of shard number `shard`.

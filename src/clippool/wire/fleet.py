@@ -18,6 +18,15 @@ A frame tells of all that happened up to its `clock_s`. So a draw's *age* at its
 time by which its score would have been heard. An age is fair only if the time of that frame does not depend
 on the draws. So frames go by the clock, every `beat_s`. Only a new session, a hurried draw's end, a denial
 and leaving go at once. The leader may answer at any time, and does so at least once for each frame.
+
+A worker whose `form` is not "rollout" calls a shard function. A *run* is the draws that one call serves, in
+one slot. They are granted in the order of their rollouts: all at once to a list, and a few at a time to a
+generator, which starts no rollout before its grant.
+
+- A grant joins the call that has an earlier rollout of its shard in its last seat. Any other grant begins a
+  call, which replays the rollouts before it.
+- A call ends once its last seat is forgotten. So a run's next grant comes no later than that order.
+- A stop, or a failure, ends the whole call, and its draws that have not begun are denied.
 """
 
 import struct
@@ -25,6 +34,7 @@ from enum import IntEnum
 
 import msgspec
 
+from clippool.model.summaries import Blocks
 from clippool.wire.work import WorkerInfo
 
 MAX_SEATS = 2**16  # of one worker
@@ -65,15 +75,17 @@ class Happened(IntEnum):
     LOST = 4  # to its worker, its process or its neighbours. It gets no declared score
     HANDED_BACK = 5  # it raised `RetryLater`
     STOPPED = 6  # as ordered, and it has cleaned up
-    DENIED = 7  # it never began, and never will
+    DENIED = 7  # it never began, and never will. With a `cause`, its call failed before it came to it
 
+
+ALONG = 0x80  # is added to the `kind` of a draw that starts and ends with an earlier one of its run
 
 EVENT = Layout(
     seat="I",
     seconds="f",  # how long it had run by the frame's clock, or by its end
     retry_s="f",  # of HANDED_BACK
     uri_bytes="H",  # its text is its `uri` and then its trace, in UTF-8
-    trace_bytes="H",  # the first line of a trace is its error
+    trace_bytes="H",  # its first line is the error. That of a SCORED draw is a `model.summaries.Summary`
     scores="H",  # of SCORED: one for each of the job's metrics, by sorted name. NaN is no score
     kind="B",  # `Happened`
     cause="B",  # `model.causes.Cause`
@@ -137,3 +149,9 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     from_job: str | None = None
     cleanup_s: float | None = None
     on_error: dict[str, float] | None = None  # the declared scores, for a function that reduces several runs
+    rollouts: int | None = None  # of a shard, if not `per_shard`: more in a job of blocks, or 0 if not given
+    is_seeded: bool = False
+
+    @property
+    def blocks(self) -> Blocks:
+        return Blocks(self.per_shard, self.rollouts or self.per_shard)

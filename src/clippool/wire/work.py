@@ -32,6 +32,10 @@ class Mailbox(Struct, frozen=True, gc=False):
     cookie: Name
 
 
+# A function runs any rollout alone, or a shard's in turn, or a shard's together. See `wire.fleet`.
+Form = Literal["rollout", "generator", "list"]
+
+
 class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source.
 
@@ -47,9 +51,7 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     code: Name | None = None
     team: str | None = None
     run_id: Name | None = None  # new each time that the worker starts
-    # "record": it tells only of whole shards. "shard": it tells of each draw, but runs a shard from its first
-    # rollout. "rollout": it can also run any rollout alone.
-    form: Literal["record", "shard", "rollout"] = "record"
+    form: Form = "rollout"
     token: str = ""
     # It sends a heartbeat of its own each second, and knows the orders `retell` and `confirm`.
     can_be_quiet: bool = False

@@ -1,6 +1,5 @@
 """From what a team's function gives or raises to what a worker sends."""
 
-import math
 import os
 import traceback
 from collections.abc import Mapping, Sequence
@@ -8,10 +7,8 @@ from contextlib import suppress
 from typing import Any
 
 from clippool.model import limits
-from clippool.model.errors import Invalid, RetryLater
+from clippool.model.errors import Invalid
 from clippool.model.scores import is_score, summarize_rollouts
-from clippool.wire.work import MAX_RETRY_S, Record
-from clippool.worker.commands import Outcome
 
 Scores = tuple[float | None, ...]  # one rollout's, in the order of the job's metrics
 
@@ -35,19 +32,6 @@ def scores_of(given: Any, metrics: Sequence[str]) -> Scores:
     return tuple(float(value) if is_score(value) else None for value in values)
 
 
-def record_of(rollouts: Sequence[Scores], metrics: Sequence[str]) -> Record | None:
-    """The record of a whole shard, or None if no rollout has a score."""
-    headline = metrics[0] if metrics else None
-    named = [dict(zip(metrics, each, strict=True)) if metrics else each[0] for each in rollouts]
-    summary = summarize_rollouts(named, headline)
-    if not summary:
-        return None
-    values: list[Any] = [None if value == math.inf else value for value in summary.values]
-    measures = {name: tuple(values[3 * at : 3 * at + 3]) for at, name in enumerate(summary.metrics or [""])}
-    estimate, precision, n = measures.pop(headline or "")
-    return Record(estimate, precision, n, summary.unscored, measures or None)
-
-
 def describe(error: BaseException) -> str:
     """The error and where it was raised. The whole traceback goes to the worker's own log.
 
@@ -69,15 +53,6 @@ def log_error(error: BaseException) -> None:
     """The log's disk may be full, or its pipe closed. The attempt must end all the same."""
     with suppress(OSError, ValueError):
         traceback.print_exception(error)
-
-
-def failure_of(error: BaseException) -> Outcome:
-    leaves = leaves_of(error)
-    if real := [each for each in leaves if not isinstance(each, RetryLater)]:
-        log_error(error)
-        return Outcome(error=describe(real[0]), cause="error")
-    retry_s = min(max(each.seconds for each in leaves if isinstance(each, RetryLater)), MAX_RETRY_S)
-    return Outcome(error=f"the task asked to be run again in {retry_s:g} s", retry_s=float(retry_s))
 
 
 def leaves_of(error: BaseException) -> list[BaseException]:

@@ -32,6 +32,8 @@ class Draw:
     tell_at = -math.inf  # until then, its end is kept back and it seems to run
     seconds: float | None = None  # its length, once its end has been told
     is_hurried = is_recalled = False
+    call: "Draw | None" = None  # of a shard function, which serves it. Only that is given to a process
+    along = 0  # `ALONG`, if it runs together with an earlier draw of that call
 
     def __init__(self, grant: Grant, brief: Brief, task: str, session: int, seat: int) -> None:
         self.grant, self.brief, self.task, self.session, self.seat = grant, brief, task, session, seat

@@ -66,7 +66,7 @@ class Process:
     @property
     def orders(self) -> Orders:
         if self._orders is None:
-            self._orders = Orders(jobs={}, grants=[], recalls=[], stops=[], hurries=[])
+            self._orders = Orders(jobs={}, grants=[], recalls=[], stops=[], hurries=[], reaches={})
         return self._orders
 
     def give(self, draw: Draw) -> None:

@@ -21,10 +21,12 @@ from msgspec.structs import replace
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Do, Happened
 from clippool.wire.work import WorkerInfo
-from clippool.worker.seated.crew import SIGNAL_S, Crew
+from clippool.worker.seated.crew import SIGNAL_S
 from clippool.worker.seated.draw import Draw
 from clippool.worker.seated.lanes import Kill, Spawn, Tell
 from clippool.worker.seated.messages import Ended, Event, Grant
+from clippool.worker.seated.shard_call import Habit
+from clippool.worker.seated.shard_crew import ShardCrew
 from clippool.worker.seated.uplink import Order, Uplink
 
 LINGER_S = 2.0  # for which a leaving worker waits for an answer, and for the receipts of ends with no score
@@ -48,8 +50,8 @@ class WorkerMachine:
     def __init__(self, infos: Sequence[WorkerInfo], processes: int, concurrency: int, random: Random) -> None:
         phase_s = random.random()
         self._uplinks = {info.task: Uplink(info, phase_s) for info in infos}
-        self._crew = Crew(processes, concurrency, self._note, random)
         self._ids = itertools.count(1)
+        self._crew = ShardCrew(processes, concurrency, self._note, random, self._ids)
         self.frames_at = -math.inf  # no frame is due before then
         self._has_loaded = False
         self._lingers_until = math.inf
@@ -100,7 +102,14 @@ class WorkerMachine:
         if not self._has_loaded and (loaded := self._crew.first_load):
             self._has_loaded = True
             for task, uplink in self._uplinks.items():
-                uplink.info = replace(uplink.info, form="rollout", code=loaded.codes[task])
+                form = loaded.forms.get(task, "rollout")
+                uplink.info = replace(uplink.info, form=form, code=loaded.codes[task])
+                if form != "rollout":
+                    self._crew.habits[task] = Habit(runs_together=form == "list")
+        for task, habit in self._crew.habits.items():
+            if (uplink := self._uplinks[task]).info.form != habit.form:  # only a `Hello` can say so
+                uplink.info = replace(uplink.info, form=habit.form)
+                self.reset(task, now)
 
     def drain(self, now: float) -> None:
         """Start no more, and leave once what is running has been handed in."""
@@ -114,10 +123,13 @@ class WorkerMachine:
     def abandon(self, now: float) -> None:
         """Drain, and stop what is running."""
         self.drain(now)
-        for uplink in self._uplinks.values():
-            for draw in uplink.seats.values():
-                why = "the worker was told to hand back its rollouts"
-                self._crew.stop(draw, now, Ended(draw.grant.id, now, Happened.LOST, [], Cause.PREEMPTED, why))
+        why = "the worker was told to hand back its rollouts"
+        for draw in self._draws():
+            self._crew.stop(draw, now, Ended(draw.grant.id, now, Happened.LOST, [], Cause.PREEMPTED, why))
+
+    def _draws(self) -> list[Draw]:
+        """Those in its seats, and the calls of shard functions."""
+        return [*(draw for one in self._uplinks.values() for draw in one.seats.values()), *self._crew.calls]
 
     def signalled(self, at: float, now: float, process: int = 0) -> None:
         """A SIGTERM came at that time to that process, or to all. It may have ended rollouts' subprocesses.
@@ -127,21 +139,20 @@ class WorkerMachine:
         since, why = at - SIGNAL_S, "the task's process got a SIGTERM"
         # A rollout may itself have signalled one process. A signal to all is heard next, and then decides.
         cause = Cause.CRASHED if process and not self._crew.is_leaving else Cause.PREEMPTED
-        for uplink in self._uplinks.values():
-            for draw in uplink.seats.values():
-                started_at, end = draw.started_at, draw.end or draw.verdict
-                if started_at is None or draw.seconds is not None or process not in (0, draw.process):
-                    continue
-                if end and ((end.at < since and end.trace != why) or end.kind is Happened.STOPPED):
-                    self._crew.stop(draw, now)
-                    continue
-                lost = Ended(draw.grant.id, max(since, started_at), Happened.LOST, [], cause, why)
-                draw.tell_at = max(draw.tell_at, now + SIGNAL_S * (cause is Cause.CRASHED))
-                if draw.end:
-                    draw.end = lost
-                else:
-                    draw.verdict = lost
-                    self._crew.stop(draw, now)
+        for draw in self._draws():
+            started_at, end = draw.started_at, draw.end or draw.verdict
+            if started_at is None or draw.seconds is not None or process not in (0, draw.process):
+                continue
+            if end and ((end.at < since and end.trace != why) or end.kind is Happened.STOPPED):
+                self._crew.stop(draw, now)
+                continue
+            lost = Ended(draw.grant.id, max(since, started_at), Happened.LOST, [], cause, why)
+            draw.tell_at = max(draw.tell_at, now + SIGNAL_S * (cause is Cause.CRASHED))
+            if draw.end:
+                draw.end = lost
+            else:
+                draw.verdict = lost
+                self._crew.stop(draw, now)
 
     def check(self) -> None:
         """Raise if an invariant is broken. Tests call this after each `poll`."""
@@ -152,6 +163,8 @@ class WorkerMachine:
                 is_waiting = id in crew.unplaced or bool(process and id in process.waiting)
                 is_running = bool(process and id in process.running)
                 has_begun = draw.started_at is not None
+                if draw.call and not (draw.end or draw.call.end):
+                    is_waiting, is_running = not has_begun, has_begun
                 rules = {
                     "waits, runs or has ended": is_waiting + is_running + bool(draw.end) == 1,
                     "runs once it has begun": bool(draw.end) or is_running == has_begun,
@@ -167,8 +180,8 @@ class WorkerMachine:
         crew, seats, task, named = self._crew, uplink.seats, uplink.info.task, 0
         for job, rollout, number, seat, timeout_s, name_bytes, kind, urgency in orders:
             if kind == _FORGET:
-                if (draw := uplink.forget(seat)) and not draw.end:
-                    crew.stop(draw, now)
+                if (draw := uplink.forget(seat)) and (draw.call or not draw.end):
+                    crew.forget(draw, now)
             elif kind == _GRANT:
                 if seat in seats or not (brief := uplink.briefs.get(job)):
                     uplink.reset(
@@ -177,9 +190,11 @@ class WorkerMachine:
                     return
                 name = names[named : (named := named + name_bytes)].decode() if name_bytes else None
                 grant = Grant(next(self._ids), job, rollout, number, timeout_s, urgency, name)
-                seats[seat] = crew.unplaced[grant.id] = draw = Draw(grant, brief, task, uplink.session, seat)
+                seats[seat] = draw = Draw(grant, brief, task, uplink.session, seat)
+                crew.take(draw, now)
                 if crew.is_leaving:
                     crew.recall(draw, now)
+                    self._hurry(uplink, draw)
             elif draw := seats.get(seat):
                 if kind == Do.STOP:
                     crew.stop(draw, now)

@@ -6,10 +6,13 @@ no one: the worker reads it before each frame, or when the process *rings*. So t
 and end even if the process then blocks or dies. Times are those of the machine's monotonic clock.
 """
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Brief, Happened
+from clippool.wire.work import Form
 
 
 class Grant(Struct, array_like=True, gc=False):
@@ -20,6 +23,7 @@ class Grant(Struct, array_like=True, gc=False):
     timeout_s: float
     urgency: int
     name: str | None
+    reach: int = 0  # of a shard function's call: it may start the shard's rollouts before this one
 
 
 class Orders(Struct, omit_defaults=True, gc=False):
@@ -33,6 +37,7 @@ class Orders(Struct, omit_defaults=True, gc=False):
     recalls: list[int] = []
     stops: list[int] = []
     hurries: list[int] = []
+    reaches: dict[int, int] = {}
 
 
 class Loaded(Struct, tag=True, array_like=True, gc=False):
@@ -41,6 +46,7 @@ class Loaded(Struct, tag=True, array_like=True, gc=False):
     codes: dict[str, str] = {}
     error: str = ""
     sources: dict[str, bytes] = {}  # of the team's own modules, by path
+    forms: dict[str, Form] = {}  # of the tasks that are shard functions
 
 
 class Started(Struct, tag=True, array_like=True, gc=False):
@@ -65,6 +71,32 @@ class Ended(Struct, tag=True, array_like=True, gc=False):
     signature: str = ""
     retry_s: float = 0.0
     is_doubtful: bool = False  # a signal ended one of its subprocesses
+    is_in_order: bool = False  # a shard function's `scores`, which are by rollout, follow its seeds
+
+
+class Step(IntEnum):
+    """What a shard function's call has come to. `child/shard_run.py` explains."""
+
+    LOADING = 1  # a model, after which it ends
+    CALLED = 2
+    LAZY = 3  # a plain function has returned a generator
+    BEGAN = 4  # its next rollout, in step
+    TOGETHER = 5  # the rest of its rollouts run so, and their scores come with its end
+
+
+class Stepped(Struct, tag=True, array_like=True, gc=False):
+    id: int
+    at: float
+    step: Step
+
+
+class Gave(Struct, tag=True, array_like=True, gc=False):
+    """A generator that is in step has yielded its next rollout's scores."""
+
+    id: int
+    at: float
+    scores: list[float | None]
+    is_doubtful: bool = False
 
 
 class Decided(Struct, tag=True, array_like=True, gc=False):
@@ -86,7 +118,7 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
     why: str
 
 
-Record = Loaded | Started | Linked | Ended | Decided | Signalled | Spoilt
+Record = Loaded | Started | Linked | Ended | Stepped | Gave | Decided | Signalled | Spoilt
 
 
 class Stalled(Struct, gc=False):

@@ -125,15 +125,15 @@ class Uplink:
                 if draw.seconds is None:  # no less than an age that a frame has implied
                     draw.seconds = 0.0 if started_at is None else max(end.at, self._clock_s) - started_at
                 uri, trace = draw.uri.encode(), _trace_bytes(end.trace) if end.trace else b""
-                sizes = len(uri), len(trace), len(end.scores)
-                ends.append(_pack_event(seat, draw.seconds, end.retry_s, *sizes, end.kind, end.cause))
+                sizes, kind = (len(uri), len(trace), len(end.scores)), end.kind + draw.along
+                ends.append(_pack_event(seat, draw.seconds, end.retry_s, *sizes, kind, end.cause))
                 scores += [math.nan if score is None else score for score in end.scores]
                 text += uri + trace
             elif started_at is None or started_at > now:
                 later[seat] = draw
             else:
                 if draw.start_told_in != self.session:
-                    starts.append(_pack_event(seat, now - started_at, 0, 0, 0, 0, _STARTED, 0))
+                    starts.append(_pack_event(seat, now - started_at, 0, 0, 0, 0, _STARTED + draw.along, 0))
                     draw.start_told_in = self.session
                 if end:
                     later[seat] = draw

@@ -32,6 +32,7 @@ from clippool.worker.seated.child.loop import SharedLoop
 from clippool.worker.seated.child.offspring import end_commands, watch_commands
 from clippool.worker.seated.child.output import label_output
 from clippool.worker.seated.child.run import current_run
+from clippool.worker.seated.child.shard_run import form_of
 from clippool.worker.seated.child.slots import Slots
 from clippool.worker.seated.killing import kill_session
 from clippool.worker.seated.messages import Loaded, Orders
@@ -93,12 +94,12 @@ class _Listener:
             wait_s = self.slots.tick() if self.slots else math.inf
 
 
-def _load(code: Code, task: str) -> tuple[Callable[..., Any], str]:
+def _load(code: Code, task: str, concurrency: int) -> tuple[Callable[..., Any], str]:
     function, fingerprint = code.load(task)
-    if not is_rollout_function(function):
+    if concurrency > 1 and not is_rollout_function(function):
         raise TypeError(
-            f"{task} is a shard function, and with CLIPPOOL_CELLS=1 a worker runs only functions marked "
-            "@clippool.rollout"
+            f"--concurrency needs a function marked @clippool.rollout, and {task} is a shard function. "
+            "Use --processes to run several shards at once"
         )
     return function, fingerprint
 
@@ -138,7 +139,7 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     sys.path.insert(0, os.getcwd())
     code = Code(tasks, msgspec.json.decode(first, type=dict[str, bytes]))
     try:
-        loaded = {task: _load(code, task) for task in tasks}
+        loaded = {task: _load(code, task, concurrency) for task in tasks}
     except Exception as error:
         journal.tell(Loaded(error=f"cannot load {' and '.join(tasks)}: {describe(error)}"))
         return
@@ -146,7 +147,9 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     shared.loop.set_default_executor(calls.default_pool)
     functions = {task: function for task, (function, _) in loaded.items()}
     listener.slots = Slots(functions, concurrency, (journal, notices, shared, calls), listener.wake)
-    journal.tell(Loaded({task: fingerprint for task, (_, fingerprint) in loaded.items()}, "", code.sources))
+    codes = {task: fingerprint for task, (_, fingerprint) in loaded.items()}
+    forms = {task: form_of(one) for task, one in functions.items() if not is_rollout_function(one)}
+    journal.tell(Loaded(codes, "", code.sources, forms))
     listener.slots.ways.serve()
 
 

@@ -12,7 +12,7 @@ from typing import Any
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.preparing import setting_up
-from clippool.model.shard import Rollout
+from clippool.model.shard import Rollout, is_rollout_function
 from clippool.model.stages import Stages, TellsStages
 from clippool.wire.fleet import Brief, Happened
 from clippool.worker.scoring import scores_of
@@ -23,6 +23,7 @@ from clippool.worker.seeds import rollout_seeds
 
 # Whose code this is. A task or a pool's call inherits it, and may outlive that draw.
 CURRENT: ContextVar["Run | None"] = ContextVar("clippool_run", default=None)
+_SCORED = Happened.SCORED
 
 
 def current_run() -> "Run | None":
@@ -33,6 +34,7 @@ def current_run() -> "Run | None":
 class Job:
     def __init__(self, brief: Brief, function: Callable[..., Any]) -> None:
         self.brief, self.function, self.cleanup_s = brief, function, cleanup_s_of(brief)
+        self.is_shard = not is_rollout_function(function)
         self.is_async = inspect.iscoroutinefunction(function)
         # A harness runs all its rollouts under tasks of its own, so the context does not say whose code runs.
         self.is_harness = isinstance(function, TellsStages)
@@ -75,6 +77,7 @@ class Run(Stages):
     """Times that end in `_s` are totals since it began. `limits.py` makes its own time out of them."""
 
     has_ended = is_stopping = is_hurried = is_setting_up = is_doubtful = False
+    spoils = ""  # why its process must start nothing more
     is_alone = True  # no other rollout has run beside it
     verdict: Ended | None = None  # its end, whatever follows
     interrupt: "Callable[[Run], object] | None" = None  # stops the team's code
@@ -119,6 +122,9 @@ class Run(Stages):
             return partial(job.function, rollout)
         self.on_error = brief.on_error
         return partial(job.function, rollout, self)
+
+    def end_with(self, given: Any, now: float) -> Ended:
+        return Ended(self.id, now, _SCORED, self.job.scores_of(given))
 
     def release(self) -> None:
         """It has ended, or was given back. Cycles would keep it until the next collection of garbage."""

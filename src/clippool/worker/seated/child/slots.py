@@ -25,11 +25,10 @@ from clippool.worker.seated.child.loop import SharedLoop
 from clippool.worker.seated.child.offspring import end_commands, is_doubtful
 from clippool.worker.seated.child.output import flush_lines, mend_output
 from clippool.worker.seated.child.run import Job, Run
+from clippool.worker.seated.child.shard_run import ShardRun
 from clippool.worker.seated.child.ways import Ways
 from clippool.worker.seated.messages import Decided, Ended, Orders, Signalled, Spoilt, Started
 from clippool.worker.seated.traces import trace_of
-
-_SCORED = Happened.SCORED
 
 
 class Slots:
@@ -69,8 +68,12 @@ class Slots:
             for token, (task, brief) in orders.jobs.items():
                 self._jobs[token] = Job(brief, self._functions[task])
             for grant in orders.grants:
-                self._waiting[grant.id] = Run(grant, self._jobs[grant.job], self._journal, self._context)
+                kind = ShardRun if (job := self._jobs[grant.job]).is_shard else Run
+                self._waiting[grant.id] = kind(grant, job, self._journal, self._context)
                 heapq.heappush(self._order, (-grant.urgency, grant.id))
+            for id, reach in orders.reaches.items():
+                if isinstance(run := self._waiting.get(id) or self.runs.get(id), ShardRun):
+                    run.extend(reach)
             for id in orders.hurries:
                 if run := self._waiting.get(id) or self.runs.get(id):
                     run.is_hurried = True
@@ -115,6 +118,7 @@ class Slots:
             run.verdict = run.verdict or end or Ended(run.id, run.stopped_at, Happened.STOPPED)
             if end:
                 end.trace = trace_of(end.trace, verdicts.stack_of(run), run.output.decode(errors="ignore"))
+            if end or run.job.is_shard:
                 self._journal.tell(Decided(run.verdict, True))
             if run.interrupt:
                 run.interrupt(run)
@@ -141,7 +145,7 @@ class Slots:
         end = run.verdict
         if not (end or error):
             try:
-                end = Ended(run.id, now, _SCORED, run.job.scores_of(given))
+                end = run.end_with(given, now)
             except BaseException as invalid:
                 error = invalid
         if error and not end:
@@ -158,8 +162,9 @@ class Slots:
             end = run.verdict or end or Ended(run.id, now, Happened.STOPPED)
             if (run.offspring or error) and self._notices.take():
                 self._journal.tell(Signalled(now))
-            if spoilt:
-                self._journal.write(Spoilt(spoilt))
+            if spoilt or run.spoils:
+                self._journal.write(Spoilt(spoilt or run.spoils))
+                self._slots *= not run.spoils
             if run.offspring or run.calls:
                 end.is_doubtful = is_doubtful(run)
                 self._note_leavings(run)
