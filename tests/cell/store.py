@@ -20,7 +20,7 @@ class Job:
         self.size, self.metrics = spec.shards * (spec.most_rollouts or 1), len(spec.metric_names) or 1
         self.rows, self.ages, self.runners = {}, {}, {}  # the first two by rollout and draw
         self.void, self.without, self.notes = set(), frozenset(), Notes()
-        self.allowed = frozenset()
+        self.allowed, self.convicted = frozenset(), set()
         self.generation, self.leader, self.unsaved = 0, None, []
         self.can_save, self.over_at, self.is_closed = True, None, False
 

@@ -49,13 +49,13 @@ class Fleet:
             world.at(world.now + self.wave_s, preempt)
         while not (job.over_at or (is_caught := names and names <= found)):
             world.run(0.3)
-            found |= {one.worker for one in world.cell.take_convictions()}
-            workers = world.cell._state.workers
+            found = {one.worker for one, _ in world.convictions}
+            accounts = world.cell._state.accounts
             most = max(
-                most,
-                workers.evidence[
-                    [key not in {one.key for one in broken} for key in workers.key.tolist()]
-                ].max(),
+                [
+                    most,
+                    *(accounts.level[row] for (name, _), row in accounts.rows.items() if name not in names),
+                ]
             )
         own = sum(one.worker in broken for one in world.starts) // self.broken
         return Findings(own * bool(is_caught), len(found - names), most, len(world.starts))

@@ -114,9 +114,9 @@ def test_the_quicker_of_two_workers_goes_on_unless_it_is_instant():
 def test_a_slow_worker_runs_a_job_that_no_other_may():
     world = World(steady(0.5), turn_s=0.05)
     world.fleet(3, 16)
-    world.worker(16, slowness=10, task_version="2")
+    world.worker(16, slowness=10)
     world.submit(1000, 1)
     world.until(lambda: standings(world))
-    assert world.finish(world.submit(4, 1, task_version="2"), most_s=30) and standings(world) == {
-        "w3": "slow"
-    }
+    assert world.finish(world.submit(4, 1, without_workers=["w0", "w1", "w2"]), most_s=30) and standings(
+        world
+    ) == {"w3": "slow"}

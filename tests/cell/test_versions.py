@@ -108,5 +108,5 @@ def test_workers_are_compared_only_within_a_version(code, convicted):
     job.allowed = frozenset(["new"])
     world.load(job)
     world.finish()
-    assert [one.worker for one in world.cell.take_convictions()] == convicted
+    assert [one.worker for one, _ in world.convictions] == convicted
     assert versions(job) == {"old", code}

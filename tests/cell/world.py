@@ -12,6 +12,7 @@ from clippool.cell.cell import Cell
 from clippool.cell.interface import TURN_S, Messages
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
+from clippool.model.scopes import barred_from, is_barred
 from clippool.model.spec import Spec, key_of
 from clippool.wire.fleet import Happened
 from tests.cell import store
@@ -50,6 +51,7 @@ class World:
             False,
             True,
         )  # the first is the share of messages that are lost
+        self.verdicts, self.convictions, self.table = {}, [], b""  # the second has each verdict and its time
         self.cell = None
         self.new_leader()
 
@@ -84,7 +86,10 @@ class World:
 
     def new_leader(self, load_after_s=0.0, is_noticed=True):
         """The old one is gone, with its unsaved changes."""
+        self.table = (self.cell and self.cell.judge.take_table()[0]) or self.table
         self.cell, self.inbox = self.make_cell(self.random.getrandbits(62) + 1, self.now), []
+        self.cell.judge.restore(self.table, self.now)
+        self.cell.set_verdicts(self.verdicts.values(), self.now)
         for job in self.jobs.values():
             job.leader = None
             self.at(
@@ -151,6 +156,31 @@ class World:
                 job.unsaved += [(changes.number, *part)] * (job.leader is self.cell)
             self.at(self.now + self.save_s, self.save, self.cell, list(parts), changes.number)
         self.answer()
+        while self.cell.judge.found:
+            self.rule(*self.cell.judge.found.pop(0))
+        for id in self.cell.judge.wanted_jobs(self.now):
+            job = self.jobs.get(key_of(id))
+            self.cell.judge.recall(id, job and job.spec, job and job.owner)
+
+    def rule(self, subject, verdict):
+        """As the replicas do, it redoes the open jobs in which a barred worker has scored."""
+        self.verdicts.pop(subject, None)
+        if verdict:
+            self.verdicts[subject] = verdict.with_digests()
+            self.convictions.append((verdict, self.now))
+        self.call("set_verdicts", self.verdicts.values())
+        for job in (one for one in self.jobs.values() if verdict and not one.is_closed):
+            barred = barred_from(job.owner, [subject])
+            keys = {
+                key for key, one in job.runners.items() if is_barred(barred, job.owner, one.name, one.team)
+            }
+            if void := {
+                at for at, row in job.rows.items() if row.runner in keys and row.stage == Stage.SCORED
+            }:
+                job.void |= void | {at for at, row in job.rows.items() if row.runner in keys}
+                job.convicted.add(verdict.worker)
+                job.generation, job.over_at = job.generation + 1, None
+                self.load(job)
 
     def save(self, cell, jobs, number):
         saved = []
@@ -190,9 +220,10 @@ class World:
         self.starts.append(one)
 
     def note_receipt(self, one):
-        job = self.jobs[one.token]
         assert one.ended_at is not None
-        if not (one.is_trial or job.is_closed or (one.rollout, one.draw) in job.void):
+        if not (
+            one.is_trial or (job := self.jobs[one.token]).is_closed or (one.rollout, one.draw) in job.void
+        ):
             assert job.rows[one.rollout, one.draw].stage != Stage.GRANTED, (
                 "an end was dropped before it was saved"
             )

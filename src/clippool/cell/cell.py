@@ -17,7 +17,8 @@ which come less often as the fleet grows.
 | How many run at once | `pace`, `limits` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
-| The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials`, `evidence` |
+| The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
+| Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `probation`, `judge` |
 """
 
 import math
@@ -27,7 +28,6 @@ from clippool.cell import (
     answering,
     backups,
     endgame,
-    evidence,
     goals,
     hangs,
     hasty,
@@ -49,6 +49,7 @@ from clippool.cell import (
 from clippool.cell.dealing import Dealer, sound_workers
 from clippool.cell.frames import Frames
 from clippool.cell.interface import Messages
+from clippool.cell.judge import Judge
 from clippool.cell.silence import Silence
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE
@@ -59,7 +60,6 @@ from clippool.wire.fleet import Hello
 QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
 MIN_SWEEP_S, SWEEP_S_PER_DRAW = 0.03, 5e-7
 MIN_REVIEW_S, REVIEW_S_PER_DRAW, REVIEW_S_PER_GROUP = 0.25, 2.5e-6, 1e-4
-WEIGH_S_PER_RECORD = 1e-5
 
 
 class Cell:
@@ -67,9 +67,9 @@ class Cell:
         self.leader_id = leader_id
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
-        self._turn_at = self._sweep_at = self._review_at = self._weigh_at = self._swept_at = self._now = now
+        self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
         self._may_answer = self._may_tidy = False
-        self._found: list[Verdict] = []
+        self.judge = Judge(self._state, now)
 
     def add(self, job: Loaded, now: float) -> None:
         loading.add(self._state, job, now)
@@ -91,7 +91,7 @@ class Cell:
 
     def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         """All that hold. A barred worker gets no more draws, and those that it has are lost."""
-        self._state.eligibility.set_verdicts(verdicts)
+        self.judge.set_verdicts(verdicts, now)
         self._turn_at = now
 
     def limit_uses(self, now: float) -> dict[str, limits.Use]:
@@ -106,11 +106,6 @@ class Cell:
         """Until then, it may grant draws under that limit while fewer than so many run."""
         if limits.allow(self._state, limit, allowed, until):
             self._turn_at = now
-
-    def take_convictions(self) -> list[Verdict]:
-        """The workers that it has found to score wrongly. It bars them until the next `set_verdicts`."""
-        found, self._found = self._found, []
-        return found
 
     def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
         if not len(frames.links):
@@ -138,10 +133,10 @@ class Cell:
         settling.settle(state, now)
         if state.limits.count:
             limits.review(state, now)
-        if now >= self._review_at:
+        if is_reviewed := now >= self._review_at:
             self._review(now)
         if is_swept := now >= self._sweep_at and state.jobs.count:
-            hasty.hold_back(state, now - self._swept_at)
+            hasty.hold_back(state, now)
             goals.review(state, now)
         if state.families.count:
             backups.settle(state, now)
@@ -150,6 +145,7 @@ class Cell:
         if is_swept:
             self._sweep(now)
         versions.after_dealing(state)
+        self.judge.hold(self._dealer.supply, is_reviewed, now)
         changes, self._may_answer = state.journal.take(now), True
         if self._may_tidy:
             self._may_tidy = False
@@ -178,10 +174,7 @@ class Cell:
             backups.review(state, running, now)
             retries.widen_windows(state, now)
             trials.review(state, now)
-        if now >= self._weigh_at:
-            self._weigh_at = now + WEIGH_S_PER_RECORD * evidence.review(state, running)
-            self._found += evidence.convict(state)
-            self._may_tidy = True  # no record names a row that has gone
+        self._may_tidy |= self.judge.review(running, now)
         pause_s = max(REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups)
         self._review_at = now + max(pause_s, MIN_REVIEW_S)
 
@@ -197,7 +190,7 @@ class Cell:
         return sent
 
     def statuses(self, now: float) -> list[WorkerStatus]:
-        return listing.statuses(self._state, now)
+        return listing.statuses(self._state, self.judge, now)
 
     def live_workers(self, token: int, now: float) -> int | None:
         """How many may run this job, or None if the cell does not have it."""

@@ -110,7 +110,9 @@ class Dealer:
     def _most_grants(self, workers: Array) -> Array:
         """Ends that await their receipts hold seats too, but only a large range can run out."""
         state = self._state
-        most: Array = np.minimum(state.workers.allowance.take(workers), MAX_SEATS // 2).astype(np.intp)
+        most: Array = np.minimum(np.maximum(state.workers.allowance.take(workers), 0), MAX_SEATS // 2).astype(
+            np.intp
+        )
         if len(large := where(state.seats.size[workers] > MAX_SEATS // 4)):
             held = np.bincount(state.draws.worker, minlength=state.workers.capacity)
             most[large] = (MAX_SEATS - held[workers[large]]).clip(0, most[large])

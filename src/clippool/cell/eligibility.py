@@ -4,7 +4,8 @@ Workers that no rule tells apart are of one *kind*, and such jobs have one *audi
 rules are plain Python, and their answers are a small matrix. A new rule adds a field to `Terms` or `Traits`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Set
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -12,8 +13,9 @@ import numpy as np
 from clippool.cell.columns import Array, where
 from clippool.cell.tables import ACTIVE, JobTable, WorkerTable
 from clippool.model.fleet import Subject, Verdict
-from clippool.model.scopes import barred_from, is_barred, may_testify
+from clippool.model.scopes import barred_from, is_barred
 from clippool.model.tokens import may_report
+from clippool.record.doubts import UNOWNED
 
 STALE_CLASSES = 16  # the kinds and audiences that may pile up beyond twice those in use
 
@@ -44,14 +46,55 @@ class Eligibility:
         self._jobs, self._workers = jobs, workers
         self.verdicts: dict[Subject, Verdict] = {}
         self.has_narrowed = False  # some worker may hold draws that it may no longer run
+        self.avoided: Mapping[str, frozenset[str]] = {}  # by fleet, as in `record.doubts`
+        self._spared, self._present = frozenset[str](), dict[Traits, int]()
         self._matrix: Array | None = None
+        self._heeded: tuple[Array, Array] | None = None  # the matrix, and that less the avoided workers
         self._weights: dict[Traits, float] = {}
         self._chosen: dict[Terms, str | None] = {}  # as the matrix has it, for the terms with no versions
         self._renumber()
 
     @property
     def matrix(self) -> Array:
-        """By kind and audience."""
+        """By kind and audience: who is dealt to. Doubts never keep out half of a job's workers."""
+        if not self.avoided:
+            return self.allowed
+        if not self._heeded or self._heeded[0] is not self.allowed:
+            flags, counts = np.zeros_like(self.allowed), [0, *map(self._present.get, self._kinds, repeat(0))]
+            for terms, audience in self._audiences.items():
+                fleets = (self.avoided.get(terms.owner or one.team or UNOWNED, ()) for one in self._kinds)
+                flags[1:, audience] = [
+                    one.name in names and one.name not in self._spared
+                    for one, names in zip(self._kinds, fleets, strict=True)
+                ]
+            flags &= 2 * (counts @ (flags & self.allowed)) < counts @ self.allowed
+            self._heeded = self.allowed, self.allowed & ~flags
+        return self._heeded[1]
+
+    def avoid(self, avoided: Mapping[str, frozenset[str]], spared: Set[str], are_present: Array) -> None:
+        if avoided != self.avoided:
+            self.avoided = dict(avoided)
+            self._renumber()
+        counts = np.bincount(self._workers.kind[are_present]).tolist()
+        self._spared, self._heeded = frozenset(spared), None
+        self._present = dict(zip(self._kinds, counts[1:], strict=False))
+
+    def invited(self, job: int, versions: Set[str] = frozenset()) -> Array:
+        """By kind: who could run it but for verdicts, with one of these versions if any are given."""
+        terms = self._jobs.terms[job]
+        flags = (
+            _admits(terms, frozenset(), one) and one.code in (versions or [one.code]) for one in self._kinds
+        )
+        return np.array([False, *flags])
+
+    @property
+    def traits(self) -> list[Traits]:
+        """By kind."""
+        return [Traits(None, None, False, "", ""), *self._kinds]
+
+    @property
+    def allowed(self) -> Array:
+        """By kind and audience: whose draws may count."""
         if self._matrix is None:
             self._matrix = np.zeros((len(self._kinds) + 1, len(self._audiences) + 1), bool)
             self._chosen.clear()
@@ -86,14 +129,6 @@ class Eligibility:
     def versions_for(self, job: int, kinds: list[int]) -> set[str]:
         """Of those of these kinds that nothing else keeps from the job."""
         return {one.code for one in self._admitted(self._jobs.terms[job]) if self._kinds[one] in kinds}
-
-    @property
-    def testifies(self) -> Array:
-        """By two kinds: whether the first has the second's code, and serves every team that it does."""
-        flags, kinds = np.zeros((len(self._kinds) + 1,) * 2, bool), self._kinds
-        pairs = [one.code == own.code and may_testify(one.team, own.team) for one in kinds for own in kinds]
-        flags[1:, 1:] = np.reshape(pairs, flags[1:, 1:].shape)
-        return flags
 
     def add_job(self, job: int) -> None:
         terms = self._jobs.terms[job]
@@ -130,6 +165,7 @@ class Eligibility:
     def _renumber(self) -> None:
         jobs = where(self._jobs.stage == ACTIVE)
         self._named = {name for name, _ in self.verdicts}.union(*(t.without for t in self._jobs.terms[jobs]))
+        self._named.update(*self.avoided.values())
         self._kinds: dict[Traits, int] = {}
         self.has_several_versions = False
         self._audiences: dict[Terms, int] = {}

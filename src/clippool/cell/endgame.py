@@ -31,7 +31,7 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
     is_asked, is_sound = draws.is_recalled.take(waiting), are_sound(state)
     asked, rows = waiting.compress(is_asked), waiting.compress(~is_asked & (draws.owed.take(waiting) == 0))
     busy = workers.busy - np.bincount(draws.worker[asked], minlength=workers.capacity)
-    idle = np.minimum(np.maximum(workers.slots - workers.busy, 0), np.floor(workers.allowance)) * is_sound
+    idle = np.maximum(np.minimum(workers.slots - workers.busy, np.floor(workers.allowance)), 0) * is_sound
     idle[list(state.strikes.unfit)] = 0
     has_work = matrix @ (np.bincount(jobs.audience, supply, matrix.shape[1]) > 0)  # by kind: it will be dealt
     idle = (totals(workers.kind, idle, len(matrix)) * ~has_work) @ matrix

@@ -1,128 +1,200 @@
-"""Tests whether each worker scores like the others, on the draws that count. It needs no replays.
+"""Tests whether each worker scores like the others, on the draws that count. `ranks` has the bets.
 
-Rollouts are dealt at random. So of two draws of one shard on two sound workers, either is as likely to score
-higher, however hard the task is. With d = 1, 0 or -1 for such a *pair*, a bet of 1 + b d pays 1 on average.
-A worker's evidence is the CUSUM of each bet's log. If it is sound, that reaches h under once in exp(h) pairs.
-Four things would break the symmetry:
+A worker's evidence is the CUSUM of what each bet has paid. If it is sound, that reaches h under once in
+exp(h) *units*. A unit is a draw, or the mean of a shard that one run of a shard function drew. Draws are
+ranked within their shards, so hard tasks do not matter. Whole shards are ranked within their groups. Four
+things would make a sound worker's units unlike the rest:
 
-- A slower worker's quick outcomes come first. So a draw is paired only once it is *ripe*: so long after its
-  start that nearly all draws have ended. One with no score by then is read as what speaks least against
-  anyone. - A lost draw is more often a long one. So a draw is paired only if its worker lived until it was
-  ripe. - A broken worker makes its partners look wrong the other way. So pairs are thinned until no one
-  partner has over half of a worker's, and no worker has many times as many as the median one. - A team can
-  make its own workers score as it likes. So a partner must serve every team that the worker serves.
-
-It tests each job's first metric. A worker's evidence lasts as long as its run and its leader.
+- A slower worker's quick outcomes come first. So a draw is weighed only once it is *ripe*: so long after its
+  start that nearly all draws have ended. A run is ripe once nearly all that were granted before it have
+  ended.
+- A lost draw is more often a long one. So a draw is weighed only if its worker lived until it was ripe.
+- A broken worker makes the others look wrong the other way. So the units of a job's two busiest workers are
+  thinned, until they cannot set the standard.
+- A team can make its own workers score as it likes. So a worker's account takes only what it wins among those
+  that serve all its teams. What it wins among others goes to its account for that job's owner.
 """
 
-import math
+from typing import NamedTuple
 
 import numpy as np
 
-from clippool.cell import records
-from clippool.cell.columns import Array, are_first, ranks, totals, where
+from clippool.cell import ranks, records
+from clippool.cell.columns import Array, are_first, distinct, where
+from clippool.cell.columns import ranks as places
 from clippool.cell.dealing import are_present
 from clippool.cell.lengths import Running
 from clippool.cell.state import State
-from clippool.cell.tables import ACTIVE, BETS, MIN_WORKERS, OPEN
-from clippool.model.fleet import Verdict
+from clippool.cell.tables import ACTIVE, MIN_WORKERS, OPEN
+from clippool.model.scopes import local_scope, may_testify
 
-CONVICTED, USUAL_WORKERS = 18.0, 100  # the first is h, in a fleet of up to this size
-MIN_DRAWS = 16  # of one group that are paired at a time, so that they are of several workers
-MAX_PAIRS = 3  # times the median worker's
-_PAYOFFS = np.log1p(np.outer([-1, 0, 1], BETS))  # by d + 1, and by bet
-
-
-def level(state: State) -> float:
-    return CONVICTED + math.log(max(state.workers.count / USUAL_WORKERS, 1))
+FULL_BLOCK, FULL_SHARD = 16, 6  # units of a group, and draws of a shard, that need wait for no more
+LATE_RUNS = 0.03  # the share of a job's workers' open draws that a ripe run may have overtaken
+_SHARD_BITS = 21
 
 
-def review(state: State, running: Running) -> int:
-    """Returns how many records it read. None that it keeps names a job or a worker that has gone."""
-    draws, jobs, workers = state.draws, state.jobs, state.workers
-    old = running.rows.compress(running.age_s >= state.groups.ripe_s.take(running.group))
-    records.keep(state, old.compress((draws.phase.take(old) == OPEN) & ~draws.is_recorded.take(old)))
+class Weighed(NamedTuple):
+    """The first three are by unit."""
+
+    account: Array
+    job: Array
+    group: Array
+    draws: int
+
+
+class _Units(NamedTuple):
+    block: Array
+    score: Array
+    size: Array  # in rollouts
+    of: Array  # each one's first record
+
+    def only(self, at: Array) -> "_Units":
+        return _Units(*(one.take(at) for one in self))
+
+
+def note_old(state: State, running: Running) -> None:
+    """A draw that is ripe and runs on has no score for the test."""
+    draws, old = state.draws, running.rows.compress(running.age_s >= state.groups.ripe_s.take(running.group))
+    is_due = (draws.phase.take(old) == OPEN) & ~draws.is_recorded.take(old)
+    records.keep(state, old.compress(is_due & ~state.workers.runs_shards.take(draws.worker.take(old))))
+
+
+def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weighed]]:
+    """All jobs, or those that are flagged. Returns how many records it read.
+
+    After it has weighed all, no record names a job or a worker that has gone.
+    """
+    jobs, workers = state.jobs, state.workers
     if not state.records:
-        return 0
-    kept = np.frombuffer(b"".join(state.records), records.RECORD)
+        return 0, []
+    state.records = [b"".join(state.records)]
+    kept = np.frombuffer(state.records[0], records.RECORD)
+    if only is not None:
+        kept = kept.compress(only.take(kept["job"]) & (jobs.weighed != jobs.serial).take(kept["job"]))
     job, worker = kept["job"].astype(np.intp), kept["worker"].astype(np.intp)
-    is_valid = (jobs.serial.take(job) == kept["serial"]) & (workers.slowness == 1).take(worker)
-    is_over = is_valid & jobs.is_over.take(job)
-    is_open = is_valid & ((jobs.stage == ACTIVE) & ~jobs.is_over).take(job)
-    is_ripe = is_over & are_present(state).take(worker)
-    if is_open.any():
+    is_valid = (jobs.serial.take(job) == kept["serial"]) & (jobs.weighed != jobs.serial).take(job)
+    is_valid &= (workers.slowness == 1).take(worker)
+    is_valid &= state.eligibility.allowed[workers.kind.take(worker), jobs.audience.take(job)]
+    has_ended, is_run = (jobs.left == 0).take(job), workers.runs_shards.take(worker)
+    is_valid &= (jobs.stage == ACTIVE).take(job) & (kept["is_first"] | ~_are_whole(state, job, worker))
+    is_ripe = has_ended & (are_present(state).take(worker) | is_run)
+    if not has_ended.all():
         ripe_s = state.groups.ripe_s.take(state.groups.first.take(job) + kept["group"], mode="clip")
-        is_ripe |= is_open & (workers.clock_s.take(worker) - kept["began"] >= ripe_s)
-    if len(at := _in_order(state, kept, where(is_ripe))):
-        _bet(state, kept.take(at))
-    is_open &= (workers.fate == 0).take(worker)
-    is_open[at] = False
-    state.records = [kept.compress(is_open).tobytes()] if is_open.any() else []
-    return len(kept)
+        is_ripe |= ~is_run & (workers.clock_s.take(worker) - kept["began"] >= ripe_s)
+        if is_run.any():
+            is_ripe |= is_run & _are_ripe_runs(state, kept)
+    at, units = _units(state, kept, where(is_valid & is_ripe))
+    codes = np.array([one.code for one in state.eligibility.traits], object)
+    kind, found = workers.kind.take(units.of["worker"]), list[Weighed]()
+    for code in dict.fromkeys(codes.take(distinct(kind)).tolist()):
+        found += _bet(state, units.only(where((codes == code).take(kind))), now)
+    if only is None:
+        is_valid &= ~has_ended & ((workers.fate == 0).take(worker) | is_run)
+        is_valid[at] = False
+        kept = kept.compress(is_valid)
+        state.records = [kept.tobytes()] if len(kept) else []
+        workers.has_records[:] = False
+        workers.has_records[kept["worker"]] = True
+    else:
+        jobs.weighed[only] = jobs.serial[only]
+    return len(job), found
 
 
-def _in_order(state: State, kept: Array, at: Array) -> Array:
-    """By job, group and shard, and else at random. It leaves out the groups that should wait for more."""
-    ripe = kept.take(at := state.random.permutation(at))
-    keys = (ripe["job"].astype(np.int64) << 10 | ripe["group"]) << 20 | ripe["shard"]
-    order = keys.argsort()
-    group = are_first(keys.take(order) >> 20).cumsum()
-    is_due = (np.bincount(group).take(group) >= MIN_DRAWS) | state.jobs.is_over.take(keys.take(order) >> 30)
-    ordered: Array = at.take(order).compress(is_due)
-    return ordered
+def _are_whole(state: State, job: Array, worker: Array) -> Array:
+    flags: Array = state.workers.runs_shards.take(worker) | (state.jobs.per_shard.take(job) == 1)
+    return flags
 
 
-def _bet(state: State, ripe: Array) -> None:
-    workers = state.workers
-    second = where(ranks(ripe["job"].astype(np.int64) << 10 | ripe["group"]) & 1)
-    own, other = ripe.take(np.append(second - 1, second)), ripe.take(np.append(second, second - 1))
-    worker, job = own["worker"].astype(np.intp), own["job"].astype(np.intp)
-    is_kept = state.random.random(len(worker)) < _chances(state, worker, other["worker"].astype(np.intp), job)
-    won = []
-    for difference in own["least"] - other["most"], own["most"] - other["least"]:
-        cells = 3 * worker + np.sign(difference).astype(np.intp) + 1
-        won.append(np.bincount(cells, is_kept, 3 * workers.capacity).reshape(-1, 3) @ _PAYOFFS)
-    workers.evidence[:] = np.maximum(workers.evidence + np.where(BETS > 0, *won), 0)
-    workers.last_paired[worker] = state.jobs.headline.take(job)
+def _are_ripe_runs(state: State, kept: Array) -> Array:
+    draws, workers, rows = state.draws, state.workers, state.in_phase(OPEN)
+    rows = rows.compress((workers.runs_shards & (workers.slowness == 1)).take(draws.worker.take(rows)))
+    rows = rows.take(np.lexsort((draws.at.take(rows), draws.job.take(rows))))
+    job, frontier = draws.job.take(rows), np.full(state.jobs.capacity, np.inf)
+    is_edge = places(job) == (LATE_RUNS * np.bincount(job)).astype(np.intp).take(job)
+    frontier[job[is_edge]] = draws.at[rows[is_edge]]
+    is_open = np.isin(
+        kept["job"].astype(np.int64) << _SHARD_BITS | kept["shard"],
+        job << _SHARD_BITS | draws.rollout.take(rows) // state.jobs.per_shard.take(job),
+    )
+    flags: Array = (kept["granted_at"] < frontier.take(kept["job"])) & ~is_open
+    return flags
 
 
-def _chances(state: State, worker: Array, partner: Array, job: Array) -> Array:
-    """That each pair is kept, for the first of its workers."""
-    workers, matrix, testifies = state.workers, state.eligibility.matrix, state.eligibility.testifies
-    kind, other = workers.kind.take(worker), workers.kind.take(partner)
-    audience = state.jobs.audience.take(job)
-    slots = np.maximum(workers.slots, 1)
-    is_witness = are_present(state) & (workers.slowness == 1)
-    witnesses = (testifies.T * totals(workers.kind, slots * is_witness, len(matrix))) @ matrix
-    own, others, usual = slots.take(worker), slots.take(partner), np.median(slots[workers.kind > 0])
-    chances: Array = np.minimum((witnesses[kind, audience] - own - others) / np.maximum(own, others), 1)
-    chances *= (worker != partner) & testifies[other, kind] & matrix[other, audience] & matrix[kind, audience]
-    chances *= np.minimum(MAX_PAIRS * usual / own, 1)
-    return chances
+def _units(state: State, kept: Array, at: Array) -> tuple[Array, _Units]:
+    """Of the blocks that are full, or whose jobs have ended. Also returns the places of their records."""
+    jobs, ripe = state.jobs, kept.take(at)
+    job, worker = ripe["job"].astype(np.intp), ripe["worker"].astype(np.intp)
+    is_whole = _are_whole(state, job, worker)
+    keys = (((job << 4 | ripe["metric"]) << 10 | ripe["group"]) << 1 | is_whole) << _SHARD_BITS | ripe[
+        "shard"
+    ]
+    order = np.lexsort((worker, keys)) if state.workers.runs_shards.any() else keys.argsort()
+    at, keys, is_whole, job, worker = (one.take(order) for one in (at, keys, is_whole, job, worker))
+    is_first = ~is_whole | are_first(keys) | are_first(worker)
+    firsts, unit = where(is_first), is_first.cumsum() - 1
+    sizes, job, is_whole = np.diff(firsts, append=len(at)), job.take(firsts), is_whole.take(firsts)
+    scores = np.bincount(unit, kept["score"].take(at)) / sizes
+    scores[is_whole & (sizes < jobs.per_shard.take(job))] = np.nan
+    block = are_first(keys.take(firsts) >> _SHARD_BITS * is_whole << _SHARD_BITS * is_whole).cumsum()
+    full = np.where(is_whole, FULL_BLOCK, np.minimum(jobs.per_shard.take(job), FULL_SHARD))
+    is_due = (np.bincount(block).take(block) >= full) | (jobs.left == 0).take(job)
+    units = _Units(block, scores, sizes, kept.take(at.take(firsts)))
+    return at.compress(is_due.take(unit)), units.only(where(is_due))
 
 
-def convict(state: State) -> list[Verdict]:
-    """The worst first. A test tells only who differs, so it never takes half of a fleet."""
-    workers, verdicts, found = state.workers, dict(state.eligibility.verdicts), list[Verdict]()
-    while workers.evidence.max() >= level(state):
-        worker, bet = np.unravel_index(workers.evidence.argmax(), workers.evidence.shape)
-        info, metric, workers.evidence[worker] = workers.info[worker], workers.last_paired[worker], 0
-        workers.evidence[:, BETS * BETS[bet] < 0] = 0  # it has made the others seem to err the other way
-        present = workers.info[are_present(state)].tolist()
-        barred = sum((one.name, one.team) in verdicts or (one.name, None) in verdicts for one in present)
-        if len(present) >= MIN_WORKERS and 2 * (barred + 1) < len(present):
-            reason = (
-                f"its {metric or 'score'} was {'higher' if BETS[bet] > 0 else 'lower'} than other workers'"
-            )
-            verdicts[info.name, info.team] = verdict = Verdict(
-                worker=info.name,
-                kind="convicted",
-                reason=reason,
-                task=info.task,
-                metric=metric,
-                team=info.team,
-            )
-            found.append(verdict)
-    if found:
-        state.eligibility.set_verdicts(verdicts.values())
+def _bet(state: State, units: _Units, now: float) -> list[Weighed]:
+    """Of workers that have the same code."""
+    accounts, workers, teams = state.accounts, state.workers, [one.team for one in state.eligibility.traits]
+    job, worker = units.of["job"].astype(np.intp), units.of["worker"].astype(np.intp)
+    account, kind = workers.account.take(worker), workers.kind.take(worker)
+    accounts.units[:] += np.bincount(account, minlength=accounts.capacity)
+    accounts.unit[account], is_outvoted, found = units.size, np.zeros(len(job), bool), []
+    for team in dict.fromkeys(teams[one] for one in distinct(kind).tolist()):
+        is_own = np.array([one == team for one in teams]).take(kind)
+        is_witness = np.array([may_testify(one, team) for one in teams]).take(kind)
+        is_shown, is_mixed = (np.bincount(job, flags).take(job) > 0 for flags in (is_own, ~is_witness))
+        is_outvoted |= is_own & is_mixed
+        at = where(is_witness & is_shown)
+        found += _credit(state, units.only(at), (account * is_own).take(at), now)
+    if is_outvoted.any():
+        pairs, place = np.unique((account << 32 | job)[is_outvoted], return_inverse=True)
+        subjects, terms = accounts.subject[pairs >> 32], state.jobs.terms[pairs & 0xFFFFFFFF]
+        local = [
+            (name, local_scope(team, one.owner)) for (name, team), one in zip(subjects, terms, strict=True)
+        ]
+        credited, at = np.zeros(len(job), np.intp), where(np.bincount(job, is_outvoted).take(job) > 0)
+        credited[is_outvoted] = np.array(list(map(accounts.row, local))).take(place)
+        accounts.unit[credited] = units.size
+        found += _credit(state, units.only(at), credited.take(at), now)
     return found
+
+
+def _credit(state: State, units: _Units, credited: Array, now: float) -> list[Weighed]:
+    """Account 0 takes what is won by those that are only witnesses."""
+    accounts, jobs, moments = state.accounts, state.jobs, state.moments
+    if not len(at := _thinned(state, units.of)):
+        return []
+    (block, scores, _, of), credited = units.only(at), credited.take(at)
+    job, metric = of["job"].astype(np.intp), of["metric"]
+    place, is_pass_fail = moments.first.take(job) + metric, jobs.is_pass_fail.take(job)
+    least, most = (
+        np.where(is_pass_fail, end, one.take(place)) for end, one in enumerate([moments.low, moments.high])
+    )
+    keys, whose = np.unique(credited << 8 | jobs.pages[job, metric], return_inverse=True)
+    won = ranks.winnings(block, scores, least, most, whose, len(keys))
+    accounts.credit(keys >> 8, keys & 0xFF, won * (keys >> 8 > 0)[:, None, None])
+    accounts.used_at[keys >> 8] = now
+    return [Weighed(credited, job, of["group"], int(units.size.sum()))]
+
+
+def _thinned(state: State, of: Array) -> Array:
+    """The places of the units that are kept, at random. A job needs three workers."""
+    job = of["job"].astype(np.int64)
+    keys, whose, counts = np.unique(
+        job << 32 | state.workers.account.take(of["worker"]), return_inverse=True, return_counts=True
+    )
+    order = np.lexsort((-counts, keys >> 32))
+    own, rest = keys.take(order) >> 32, places(keys.take(order) >> 32) - (MIN_WORKERS - 1)
+    third, others = (np.bincount(own, counts.take(order) * flags) for flags in (rest == 0, rest >= 0))
+    most = np.maximum(third, others / 4).take(job)
+    return where(state.random.random(len(job)) * counts.take(whose) < most)

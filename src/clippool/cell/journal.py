@@ -72,7 +72,7 @@ class Journal:
         draws, jobs = self._draws, self._jobs
         aged = draws.aged.take(may_repeat=True)
         aged = aged.compress(draws.phase.take(aged) == OPEN)
-        over = where((jobs.left == 0) & (jobs.stage == ACTIVE) & ~jobs.is_over)
+        over = where((jobs.left == 0) & (jobs.stage == ACTIVE) & ~(jobs.is_over | jobs.is_held))
         notes = [(jobs.token.item(job), note) for job, note in self._notes if jobs.stage[job] == ACTIVE]
         self._notes = []
         if not (self._rows or len(aged) or len(over) or len(self._probed) or notes):

@@ -2,13 +2,15 @@
 
 import numpy as np
 
-from clippool.cell import backups, evidence, limits, slow, versions
+from clippool.cell import backups, limits, slow, versions
 from clippool.cell.columns import Array, where
+from clippool.cell.judge import Judge
 from clippool.cell.lengths import Running
 from clippool.cell.silence import LEASE_S
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE
 from clippool.model.fleet import Standing, WorkerStatus
+from clippool.model.scopes import team_in
 
 NEW_SHARDS = 50
 TIMED_DRAWS = 8  # before a worker's speed is given
@@ -20,7 +22,7 @@ def _are_live(state: State, now: float) -> Array:
     return flags
 
 
-def statuses(state: State, now: float) -> list[WorkerStatus]:
+def statuses(state: State, judge: Judge, now: float) -> list[WorkerStatus]:
     """Of the latest run of each live worker."""
     workers, found = state.workers, dict[tuple[str, str | None], WorkerStatus]()
     own = where(_are_live(state, now))
@@ -29,21 +31,29 @@ def statuses(state: State, now: float) -> list[WorkerStatus]:
         slownesses = slow.slownesses(*slow.counts_of(state, own[is_timed], Running.of(state)))
         speeds[is_timed] = np.median(slownesses) / slownesses
     speeds = np.where(workers.slowness[own] > 1, 1 / workers.slowness[own], speeds)
-    order = workers.heard_at[own].argsort()
+    order, (shards, failures) = workers.heard_at[own].argsort(), judge.totals()
+    suspects = {(name, team_in(scope)) for name, scope in state.accounts.subject[judge.are_suspects()]}
     for worker, speed in zip(own[order].tolist(), speeds[order].tolist(), strict=True):
         info, verdicts = workers.info[worker], state.eligibility.verdicts
         verdict = verdicts.get((info.name, None)) or verdicts.get((info.name, info.team))
+        account, probation = (
+            workers.account[worker],
+            verdict and judge.probations.get((info.name, verdict.team)),
+        )
+        standing = _standing(state, worker, (info.name, info.team) in suspects, shards[account])
+        if verdict:
+            standing = "probation" if probation and probation.is_under_way else verdict.kind
         found[info.name, info.team] = WorkerStatus(
             name=info.name,
             task=info.task,
-            standing=verdict.kind if verdict else _standing(state, worker),
+            standing=standing,
             live=True,
             slots=info.slots,
             zone=info.zone,
             task_version=info.task_version,
             code=info.code,
-            shards=int(workers.shards[worker] + 1e-6),
-            failures=workers.failures.item(worker),
+            shards=int(shards[account] + 1e-6),
+            failures=int(failures[account]),
             speed=round(speed, 3) if speed == speed else None,
             reason=verdict.reason if verdict else None,
             team=info.team,
@@ -51,19 +61,19 @@ def statuses(state: State, now: float) -> list[WorkerStatus]:
     return list(found.values())
 
 
-def _standing(state: State, worker: int) -> Standing:
+def _standing(state: State, worker: int, is_suspect: bool, shards: float) -> Standing:
     workers = state.workers
     if workers.slowness[worker] > 1:
         return "slow"
-    if workers.evidence[worker].max() > evidence.level(state) / 2:
+    if is_suspect:
         return "suspect"
-    if workers.allowance[worker] < np.inf:
+    if workers.allowance[worker] < np.inf and workers.was_hasty[worker]:
         return "hasty"
     return (
         "failing"
         if workers.is_failing[worker] or worker in state.strikes.unfit
         else "new"
-        if workers.shards[worker] < NEW_SHARDS
+        if shards < NEW_SHARDS
         else "good"
     )
 
@@ -86,6 +96,8 @@ def slow_workers(state: State, job: int, now: float) -> list[str]:
 
 def waiting_for(state: State, job: int, now: float) -> str | None:
     jobs = state.jobs
+    if jobs.stage[job] == ACTIVE and jobs.is_held[job]:
+        return "a cross-check of its workers, since some may score wrongly: see `clippool workers`"
     if jobs.stage[job] != ACTIVE or jobs.refusal[job] or not jobs.left[job]:
         return jobs.refusal[job]
     if not _are_able(state, job, now).any() and (_are_live(state, now) & state.workers.is_refused).any():

@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import backups, decks, families, goals, lengths, limits, scores, versions
+from clippool.cell import backups, decks, families, goals, lengths, limits, records, scores, versions
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -96,9 +96,8 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.deadline_s[job] = max(spec.deadline_s, loaded.note.deadline_s)
     jobs.cleanup_s[job] = spec.cleanup_s or DEFAULT_CLEANUP_S
     jobs.has_range[job], jobs.may_hedge[job] = bool(spec.first_range), spec.redundancy != "none"
-    jobs.headline[job], jobs.first_metric[job] = (
-        (names[0], sorted(names).index(names[0])) if names else ("", 0)
-    )
+    jobs.unvouched[job], jobs.is_held[job] = 0, False
+    records.judge_on(state, job)
     jobs.on_error[job] = _packed(spec, on_error)
     jobs.on_timeout[job] = _packed(spec, _by_name(spec, spec.score_on_timeout))
 

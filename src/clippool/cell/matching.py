@@ -62,7 +62,7 @@ def _turn_away(state: State, rows: Array) -> None:
     draws, jobs = state.draws, distinct(state.draws.job[rows])
     draws.phase[rows], draws.number[rows] = ENDED, state.journal.number
     draws.owe(rows, np.where(draws.is_busy[rows], Do.STOP.value, Do.FORGET.value))
-    state.journal.probe(jobs[state.jobs.stage[jobs] == ACTIVE])
+    state.journal.probe(jobs[(state.jobs.stage[jobs] == ACTIVE) & ~state.jobs.is_replay[jobs]])
 
 
 def _deny_omitted(state: State, rows: Array, now: float) -> None:

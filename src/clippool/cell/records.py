@@ -1,4 +1,4 @@
-"""Keeps a record of each draw that began, until `evidence` has paired it."""
+"""Keeps a record of each draw that began, for each metric that is judged, until `evidence` has weighed it."""
 
 import math
 
@@ -8,19 +8,29 @@ from clippool.cell.columns import Array
 from clippool.cell.state import State
 from clippool.cell.tables import MIN_WORKERS
 
-# A draw's score on its job's first metric is between `least` and `most`.
 RECORD = np.dtype(
     [
         ("began", np.float64),  # by its worker's clock
-        ("least", np.float64),
-        ("most", np.float64),
+        ("granted_at", np.float64),
+        ("score", np.float64),  # NaN if it has none
         ("job", np.int32),
         ("serial", np.uint32),  # of its job's `add`
         ("worker", np.int32),
         ("shard", np.int32),
         ("group", np.int16),
+        ("metric", np.uint8),  # its place among its job's sorted ones
+        ("is_first", bool),  # of its rollout's draws
     ]
 )
+
+
+def judge_on(state: State, job: int) -> None:
+    """Give a page to the job's first metric, and to those that are marked `judge`."""
+    pages, metrics = state.jobs.pages, state.jobs.spec[job].metrics or {"": None}
+    pages[job] = -1
+    for at, (name, metric) in enumerate(metrics.items()):
+        if not at or metric.judge:
+            pages[job, sorted(metrics).index(name)] = state.accounts.page(name, pages)
 
 
 def keep(state: State, rows: Array, values: Array | None = None) -> None:
@@ -28,13 +38,13 @@ def keep(state: State, rows: Array, values: Array | None = None) -> None:
     if not len(rows) or state.workers.count < MIN_WORKERS:
         return
     draws, jobs, job = state.draws, state.jobs, state.draws.job.take(rows)
-    records, metrics, first = np.empty(len(rows), RECORD), jobs.metrics.take(job), jobs.first_metric.take(job)
-    records["began"], records["job"], records["serial"] = draws.began.take(rows), job, jobs.serial.take(job)
+    at, metric = ((jobs.pages.take(job, 0) >= 0) & ~draws.is_recorded.take(rows)[:, None]).nonzero()
+    draws.is_recorded[rows], records, metrics = True, np.empty(len(at), RECORD), jobs.metrics.take(job)
+    records["score"] = math.nan if values is None else values.take((metrics.cumsum() - metrics)[at] + metric)
+    rows, job = rows.take(at), job.take(at)
+    records["job"], records["serial"], records["metric"] = job, jobs.serial.take(job), metric
+    records["began"], records["granted_at"] = draws.began.take(rows), draws.at.take(rows)
     records["worker"], records["group"] = draws.worker.take(rows), draws.group.take(rows)
     records["shard"] = draws.rollout.take(rows) // jobs.per_shard.take(job)
-    score = math.nan if values is None else values.take(metrics.cumsum() - metrics + first)
-    place = state.moments.first.take(job) + first
-    records["least"] = np.fmax(score, state.moments.low.take(place))
-    records["most"] = np.fmin(score, state.moments.high.take(place))
-    state.records.append(records.compress(~draws.is_recorded.take(rows)).tobytes())
-    draws.is_recorded[rows] = True
+    records["is_first"] = draws.draw.take(rows) == 0
+    state.records.append(records.tobytes())

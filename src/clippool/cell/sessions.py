@@ -42,6 +42,11 @@ def greet(state: State, links: Array, frames: Frames, hellos: Mapping[int, Hello
         workers.is_linked[worker], state.link_rows[link], greeted[worker] = True, worker, hellos[at]
         workers.zone[worker] = key_of(info.zone)
         workers.is_refused[worker] = info.form != "rollout"
+        workers.account[worker] = state.accounts.row((info.name, info.team))
+        workers.runs_shards[worker], state.accounts.used_at[workers.account[worker]] = (
+            info.form != "rollout",
+            now,
+        )
         state.eligibility.add_worker(worker)
     if greeted:
         rows = np.fromiter(greeted, np.intp, len(greeted))

@@ -44,6 +44,9 @@ def note_ended(state: State, worker: Array, groups: Array, seconds: Array, *, is
     workers, own = state.workers, distinct(worker)
     place = own.searchsorted(worker)
     counts = np.bincount(place) * is_finished
+    if is_finished:
+        workers.scored[own] += counts
+        workers.last_s[worker] = seconds
     kept = np.exp(-counts / (MEMORY_SLOTS * workers.slots.take(own) + MEMORY_DRAWS))
     workers.finished[own] = workers.finished.take(own) * kept + counts
     workers.excused[own] = workers.excused.take(own) * kept + np.bincount(

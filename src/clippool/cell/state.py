@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from clippool.cell.accounts import Accounts
 from clippool.cell.columns import Array, Index, where
 from clippool.cell.eligibility import Eligibility
 from clippool.cell.interface import TURN_S
@@ -38,7 +39,7 @@ class State:
         self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, leader_id)
-        self.strikes = Strikes()
+        self.strikes, self.accounts = Strikes(), Accounts()
         self.job_rows = Index()  # by token
         self.worker_rows = Index()  # by key
         self.link_rows: dict[int, int] = {}  # the workers whose sessions go on
@@ -47,6 +48,7 @@ class State:
         ] = {}  # by token: the ids that workers give the job, which may differ
         self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
         self.records: list[bytes] = []  # as `records.RECORD`
+        self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
         self.adds = 0
         self.must_match = False  # some claimed or listed draws may have become decidable
 

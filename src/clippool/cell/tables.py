@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from clippool.cell.columns import Arena, Array, Shortlist, Table, column
+from clippool.model.limits import MAX_METRICS
 from clippool.model.named_limits import MAX_JOB_LIMITS
 
 # A draw's phase says what the job's table and its worker have to do with it.
@@ -32,7 +33,6 @@ NO_SEAT = NO_SESSION = -1
 ALL_SAVED = np.iinfo(np.intp).max
 BINS, BINS_AN_OCTAVE, LEAST_OCTAVE = 88, 4, -5  # of lengths, from 31 ms to 36 hours
 SHIFTS = np.arange(-12, 33, 3)  # in bins: the slownesses that each worker is tried at, from 1/8 to 180
-BETS = np.array([0.2, 0.45, 0.85, -0.2, -0.45, -0.85])  # on a worker's scoring higher than its partner
 
 
 class DrawTable(Table):
@@ -111,8 +111,7 @@ class JobTable(Table):
     size = column(np.intp)  # in rollouts
     per_shard = column(np.intp, 1)
     metrics = column(np.intp, 1)
-    headline = column(object, "")  # the name of its first metric
-    first_metric = column(np.intp)  # and its place among the sorted ones
+    pages = column(np.int8, -1, MAX_METRICS)  # by sorted metric: its page of `accounts`, if it is judged
     max_running = column(np.intp)
     limits = column(np.intp, 0, MAX_JOB_LIMITS)  # the rows of those that it names
     copies = column(np.intp, 1)  # of each rollout
@@ -133,6 +132,10 @@ class JobTable(Table):
     left = column(np.intp)  # its undealt rollouts, and its queued and open draws
     busy = column(np.intp)  # its draws that are
     is_over = column(bool)  # the store has been told so
+    is_held = column(bool)  # it is not said to be over yet. See `judge`
+    weighed = column(np.uint32)  # its `serial`, once all its draws are evidence
+    unvouched = column(np.intp)  # how many such workers the store has been told of
+    is_replay = column(bool)  # it has only trials, and no table. See `replays`
     is_pass_fail = column(bool, True)  # every score so far is 0 or 1
     unspared = column(np.intp)  # the value of `left` at which it was last found to need its overdue draws
 
@@ -202,11 +205,18 @@ class WorkerTable(Table):
     excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
     is_odd = column(bool)
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
-    evidence = column(np.float64, 0, len(BETS))
-    last_paired = column(object, "")  # the metric of its last pair
+    account = column(np.intp)
+    runs_shards = column(bool)  # its function is not one of single rollouts
+    has_records = column(bool)  # that are yet to be weighed
+    scored = column(np.intp)
+    counted = column(np.intp)  # `scored` at the last sweep
+    last_s = column(np.float32)  # the length of its last scored draw
     last_job = column(np.intp)  # that it scored in
     is_fast = column(bool)  # see `hasty`
     is_vouched_for = column(bool)
+    was_hasty = column(bool)  # when there were last others to compare it with
+    moved_at = column(np.float64)  # when its allowance last grew
+    has_passed = column(bool)  # it has gone on, since that was long ago
     allowance = column(np.float64, math.inf)  # of grants. It is finite only while it is hasty
     streak = column(np.intp)  # of failures, since its last score
     failed_s = column(np.float32, math.inf)

@@ -14,7 +14,7 @@ from clippool.cell.state import State
 from clippool.cell.tables import ENDED, NO_SEAT, TRIAL
 from clippool.wire.fleet import Do, Happened
 
-FIRST_TRIAL = 2**30  # trials are numbered from here
+FIRST_TRIAL, FIRST_REPLAY = 2**30, 3 * 2**29  # trials are numbered from here, and those of `replays`
 QUICK_TRIALS = 3  # in a row, for a slow worker to return
 QUICK_HAZARD = 1.0  # a trial is quick if half of its length has no more than this
 FIRST_WAIT_S, MAX_WAIT_S = 0.25, 60.0
@@ -25,6 +25,7 @@ MAX_TRIALS = 64  # that begin at one review
 def review(state: State, now: float) -> None:
     draws, jobs, workers = state.draws, state.jobs, state.workers
     rows = state.in_phase(TRIAL)
+    rows = rows[~jobs.is_replay[draws.job[rows]]]
     is_long = draws.age[rows] > retries.PATIENCE * jobs.deadline_s[draws.job[rows]]
     is_long |= (workers.slowness[draws.worker[rows]] > 1) & ~_are_quick(state, rows)
     _rest(state, rows[is_long], now)
@@ -68,16 +69,21 @@ def _begin(state: State, rows: Array, now: float) -> None:
 
 def _grant(state: State, job: int, worker: int, now: float) -> None:
     """Of a rollout that is known to work. If there is none, or for a slow worker, of any."""
-    draws, jobs, rows = state.draws, state.jobs, state.draws.add(1)
-    if (rollout := jobs.sound_rollout[job]) < 0 or state.workers.slowness[worker] > 1:
-        rollout = state.random.integers(jobs.size[job])
+    if (rollout := state.jobs.sound_rollout[job]) < 0 or state.workers.slowness[worker] > 1:
+        rollout = state.random.integers(state.jobs.size[job])
+    grant(state, job, worker, np.array([rollout]), FIRST_TRIAL + int(state.random.integers(2**29)), now)
+    state.journal.count_runs(np.array([job]))
+
+
+def grant(state: State, job: int, worker: int, rollouts: Array, draw: int, now: float) -> None:
+    """Trials of these rollouts, which are of one shard."""
+    draws, jobs, rows = state.draws, state.jobs, state.draws.add(len(rollouts))
     draws.phase[rows], draws.job[rows], draws.at[rows] = TRIAL, job, now
     draws.owe(rows, Do.GRANT)
-    draws.rollout[rows], draws.draw[rows] = rollout, FIRST_TRIAL + state.random.integers(FIRST_TRIAL // 2)
-    draws.group[rows] = jobs.spec[job].group_index()[rollout // jobs.per_shard[job]]
+    draws.rollout[rows], draws.draw[rows] = rollouts, draw
+    draws.group[rows] = jobs.spec[job].group_index()[rollouts // jobs.per_shard[job]]
     draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
-    state.occupy(rows, np.array([worker]))
-    state.journal.count_runs(draws.job[rows])
+    state.occupy(rows, np.full(len(rows), worker))
 
 
 def _are_quick(state: State, rows: Array) -> Array:
@@ -88,6 +94,20 @@ def _are_quick(state: State, rows: Array) -> Array:
 
 def judge(state: State, rows: Array, now: float) -> None:
     """These trials have ended."""
+    draws, is_replay = state.draws, state.jobs.is_replay[state.draws.job[rows]]
+    for row in rows[is_replay & (draws.told[rows] != Happened.DENIED.value)].tolist():
+        given = draws.scores[row] if draws.told[row] == Happened.SCORED.value else b""
+        if draws.told[row] == Happened.FAILED.value:
+            [given] = ending.declared_scores(state, np.array([row]), draws.cause[[row]])
+        replay = draws.worker.item(row), draws.rollout.item(row), given
+        state.replayed.setdefault(draws.job.item(row), []).append(replay)
+    _learn(state, rows[~is_replay], now)
+    draws.phase[rows] = ENDED
+    draws.owe(rows, Do.FORGET)
+    state.drop(rows[draws.seat[rows] == NO_SEAT])
+
+
+def _learn(state: State, rows: Array, now: float) -> None:
     draws, workers, told = state.draws, state.workers, state.draws.told[rows]
     is_declared = (told == Happened.FAILED.value) & ending.have_declared_scores(
         state, rows, draws.cause[rows]
@@ -101,9 +121,6 @@ def judge(state: State, rows: Array, now: float) -> None:
     slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
     _rest(state, rows[~is_quick], now)
     retries.excuse_workers(state, draws.worker[rows[has_run & ~has_worked]])
-    draws.phase[rows] = ENDED
-    draws.owe(rows, Do.FORGET)
-    state.drop(rows[draws.seat[rows] == NO_SEAT])
 
 
 def _rest(state: State, rows: Array, now: float) -> None:

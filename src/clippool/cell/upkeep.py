@@ -14,7 +14,7 @@ def stop_barred(state: State, now: float) -> None:
     """A barred worker's quick outcomes are drawn again, so its draws' ages must say nothing."""
     draws, rows, state.eligibility.has_narrowed = state.draws, state.in_phase(OPEN), False
     kind, audience = state.workers.kind[draws.worker[rows]], state.jobs.audience[draws.job[rows]]
-    rows = rows[~state.eligibility.matrix[kind, audience]]
+    rows = rows[~state.eligibility.allowed[kind, audience]]
     is_unsent = draws.owed[rows] == Do.GRANT.value
     ending.deny(state, rows[is_unsent], now)
     ending.lose(state, rows[~is_unsent], Cause.PREEMPTED, now, ages_s=np.zeros(np.count_nonzero(~is_unsent)))
@@ -30,11 +30,13 @@ def tidy(state: State) -> None:
             state.unread.pop(token, None)
         jobs.free(where(is_spent))
         workers.last_job[is_spent[workers.last_job]] = 0
-    if (is_spent := (workers.fate > 0) & (workers.busy == 0)).any():
+    if (is_spent := (workers.fate > 0) & (workers.busy == 0) & ~workers.has_records).any():
         is_spent[draws.worker] = is_spent[draws.loser] = False
         state.journal.runners = dict(state.journal.runners)  # earlier changes share the old one
         for key in workers.key[is_spent].tolist():
             del state.worker_rows[key], state.journal.runners[key]
+        np.add.at(state.accounts.shards, workers.account[is_spent], workers.shards[is_spent])
+        np.add.at(state.accounts.failures, workers.account[is_spent], workers.failures[is_spent])
         state.seats.size[is_spent] = 0
         workers.free(where(is_spent))
     limits.tidy(state)

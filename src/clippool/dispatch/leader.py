@@ -16,6 +16,7 @@ from clippool.cell.cell import Cell
 from clippool.cell.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.draw_store import DrawStore
+from clippool.dispatch.judging import Judging
 from clippool.dispatch.led_jobs import LedJobs
 from clippool.dispatch.lending import Borrower
 from clippool.dispatch.loans import Allowance
@@ -49,11 +50,13 @@ class Leader:
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
         self._has_news = False  # so its next turn is due already
         self._is_answering = self._is_closed = False
+        self._judging = Judging(task, port, self.cell.judge, self._change)
         self.set_verdicts(port.verdicts.all)
 
     def close(self) -> None:
         self._is_closed = True
         self.jobs.close()
+        self._judging.close()
         self._store.close()
         if self._timer:
             self._timer.cancel()
@@ -113,8 +116,7 @@ class Leader:
         self._answer(now)
         self._loans.ask(now)
         self.jobs.look_up_unknown()
-        for verdict in self.cell.take_convictions():
-            self._port.verdicts.find((verdict.worker, verdict.team), verdict)
+        self._judging.after_turn(now)
         self._pace.note(self._busy_s() - busy_s)
 
     def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:

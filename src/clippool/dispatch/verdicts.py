@@ -7,7 +7,7 @@ so they spread while the ledger is down.
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
 
 import msgspec
@@ -15,9 +15,8 @@ import msgspec
 from clippool.dispatch.borrowed_ledger import BorrowedLedger, lend_ledger
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
-from clippool.model.fleet import DIGESTS_FORMAT, Ruling, Subject, Verdict
+from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
-from clippool.model.scopes import LOCAL_VERDICTS_FORMAT, is_local, team_in
 from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.placement.partitions import PARTITIONS, node_of
 from clippool.protocol.reports.values import Decision, Entry
@@ -55,10 +54,6 @@ class Verdicts:
     def all(self) -> list[Verdict]:
         return self._rulings.verdicts
 
-    @property
-    def may_store_digests(self) -> bool:
-        return self._peers.known_format >= DIGESTS_FORMAT
-
     def _wall_ms(self) -> int:
         return self._reducer.ports.clock.wall_ns() // 10**6
 
@@ -87,16 +82,10 @@ class Verdicts:
             await asyncio.sleep(max(REFRESH_S, len(self._peers.everyone) / MAX_READS_PER_S))
             with suppress(Unavailable):
                 stored = await self.refresh()
-                self._learn([self._as_stored(one) for one in self._rulings.latest.values()])
+                self._learn([_as_stored(one) for one in self._rulings.latest.values()])
                 for ruling in list(self._rulings.latest.values()):
                     if ruling.outranks(stored.get(ruling.subject)):
                         await self._save(ruling)
-
-    def _as_stored(self, ruling: Ruling) -> Ruling:
-        """It outranks the same ruling with names, as an earlier release or its backup has it."""
-        if not ruling.verdict or not self.may_store_digests:
-            return ruling
-        return msgspec.structs.replace(ruling, verdict=ruling.verdict.with_digests())
 
     async def _save(self, ruling: Ruling) -> None:
         await change_ruling(self._store, ruling.subject, lambda old: ruling if ruling.outranks(old) else None)
@@ -223,16 +212,20 @@ class Verdicts:
         await asyncio.gather(*(tell(name) for name in peers.everyone if not peers.is_lost(name)))
         return all(votes[p] >= one.quorum for one, some in partition_map.grouped for p in some)
 
-    def find(self, subject: Subject, verdict: Verdict | None) -> None:
-        """A scheduler's finding holds at once, and is stored as soon as it can be."""
-        worker, team = subject
-        if is_local(team) and self._peers.known_format < LOCAL_VERDICTS_FORMAT:
-            team = team_in(team)  # an earlier release can obey only a verdict for all of the worker's teams
+    def find(self, subject: Subject, verdict: Verdict | None) -> Coroutine[None, None, None]:
+        """A scheduler's finding holds at once, and is stored as soon as it can be. Await its `spread`."""
         finding = f"is convicted: {verdict.with_digests().reason}" if verdict else "passed probation"
-        logger.warning("worker %s %s", worker, finding)
-        if not (ruling := self._rulings.by_scheduler((worker, team), verdict, self._wall_ms())):
+        logger.warning("worker %s %s", subject[0], finding)
+        if not (ruling := self._rulings.by_scheduler(subject, verdict, self._wall_ms())):
             self.on_change()
-            return
-        self._learn([ruling := self._as_stored(ruling)])
-        self._reducer.tasks.spawn(self.spread(ruling))
+            return asyncio.sleep(0)
+        self._learn([ruling := _as_stored(ruling)])
         self._reducer.tasks.spawn(self._save(ruling))
+        return self.spread(ruling)
+
+
+def _as_stored(ruling: Ruling) -> Ruling:
+    """It outranks the same ruling with names, as an earlier release or its backup has it."""
+    return (
+        msgspec.structs.replace(ruling, verdict=ruling.verdict.with_digests()) if ruling.verdict else ruling
+    )

@@ -34,7 +34,7 @@ class Doubts:
         self.findings: dict[str, Findings] = {}
         self.edition = 0  # it rises with each change
         self._doubted: dict[str, frozenset[str]] = {}  # by fleet, if it has any
-        self._avoided: dict[str, frozenset[str]] = {}
+        self.avoided_by_fleet: dict[str, frozenset[str]] = {}
 
     def learn(self, new: Findings) -> bool:
         """Whether this was news."""
@@ -42,9 +42,9 @@ class Doubts:
             return False
         self.findings[new.fleet], self.edition = new, self.edition + 1
         self._doubted[new.fleet] = frozenset(one.name for one in new.workers)
-        self._avoided[new.fleet] = frozenset(one.name for one in new.workers if one.is_avoided)
+        self.avoided_by_fleet[new.fleet] = frozenset(one.name for one in new.workers if one.is_avoided)
         if not new.workers:
-            del self._doubted[new.fleet], self._avoided[new.fleet]
+            del self._doubted[new.fleet], self.avoided_by_fleet[new.fleet]
         return True
 
     def in_job(
@@ -64,4 +64,4 @@ class Doubts:
 
     def avoided(self, owner: str | None, team: str | None = None) -> frozenset[str]:
         """The workers that should run nothing of this owner's jobs, of those that use this team's token."""
-        return self._avoided.get(owner or team or UNOWNED, NOBODY)
+        return self.avoided_by_fleet.get(owner or team or UNOWNED, NOBODY)

@@ -1,0 +1,49 @@
+"""How a convicted worker returns: it replays shards of the job that convicted it, beside sound workers.
+
+Only that job is known to show the fault, and only fresh controls allow for a model that has changed since.
+The bet that convicted it is played again. A worker that is still broken keeps winning it, and a mended one
+loses.
+"""
+
+import math
+from dataclasses import dataclass
+
+from clippool.cell.ranks import BETS
+from clippool.cell.replays import Replays, params_digest
+from clippool.model.fleet import Verdict, name_among
+from clippool.model.spec import Spec
+
+FIRST_WAIT_S, MAX_WAIT_S = 10.0, 3600.0
+PASS_AT, FAIL_AT = -math.log(10_000), math.log(20)  # a broken worker passes about one round in 10,000
+MIN_SETS, MAX_SETS = 20, 1_000
+
+
+@dataclass(eq=False)
+class Probation:
+    verdict: Verdict
+    opens_at: float
+    wait_s: float = FIRST_WAIT_S
+    is_recalled: bool = False  # its job was looked up for this round
+    replays: Replays | None = None  # if that job can still be run
+
+    @property
+    def is_under_way(self) -> bool:
+        return bool(self.replays and (self.replays.job or self.replays.sets))
+
+    def recall(self, spec: Spec | None, owner: str | None) -> None:
+        self.is_recalled, verdict = True, self.verdict
+        if spec and (exhibit := verdict.exhibit) and params_digest(spec) == exhibit.params:
+            names = spec.metric_names or ("",)
+            if (metric := name_among(names, verdict.metric)) in names and max(exhibit.shards) < spec.shards:
+                self.replays = Replays(exhibit, spec, owner, names.index(metric), verdict.team, True)
+
+    def has_passed(self, account: int, now: float) -> bool:
+        """Call it after each batch. A round that fails is tried again after twice as long."""
+        if not (replays := self.replays):
+            return False
+        won = replays.won[account][:, self.verdict.bet % BETS].max() if account in replays.won else 0
+        if won >= FAIL_AT or replays.unscored or replays.sets >= MAX_SETS:
+            self.wait_s = min(2 * self.wait_s, MAX_WAIT_S)
+            self.opens_at, self.is_recalled, self.replays = now + self.wait_s, False, None
+            return False
+        return bool(won <= PASS_AT and replays.sets >= MIN_SETS)

@@ -1,0 +1,88 @@
+"""What a task's judge needs of the cluster: verdicts, doubts, jobs to replay, and a place for its table."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+from clippool.cell.judge import Judge
+from clippool.dispatch.port import SchedulingPort
+from clippool.model.errors import ClippoolError, NotFound, Unavailable
+from clippool.model.spec import key_of
+
+STORE_EVERY_S, STORED_A_SECOND = 1.0, 50  # the second is in accounts
+RESTORE_S = 1.0  # for which a new leader's jobs wait for the stored table
+
+
+class Judging:
+    def __init__(
+        self, task: str, port: SchedulingPort, judge: Judge, change: Callable[[Callable[[float], None]], None]
+    ) -> None:
+        """`change` makes a call to the judge, with the time."""
+        self._port, self._judge, self._change, self._key = port, judge, change, f"records/{key_of(task):016x}"
+        self._store_at: float | None = None  # None while the stored table is read or written
+        self._recalling, self._is_closed = set[str](), False
+        port.spawn(self._restore())
+
+    def close(self) -> None:
+        self._is_closed = True
+
+    def after_turn(self, now: float) -> None:
+        judge, port = self._judge, self._port
+        judge.avoided = port.doubts.avoided_by_fleet
+        while judge.found:
+            judge.pauses += 1
+            port.spawn(self._tell(port.verdicts.find(*judge.found.pop(0))))
+        if judge.probations:
+            for job in sorted(judge.wanted_jobs(now) - self._recalling):
+                self._recalling.add(job)
+                port.spawn(self._recall(job))
+            for job in judge.replayed_jobs():
+                if key_of(job) in port.deleted:
+                    judge.recall(job, None, None)
+        if self._store_at is not None and now >= self._store_at:
+            self._store_at = None
+            port.spawn(self._store(*judge.take_table()))
+
+    async def _tell(self, spreading: Awaitable[None]) -> None:
+        try:
+            await spreading
+        finally:
+            self._judge.pauses -= 1
+
+    async def _recall(self, job: str) -> None:
+        try:
+            spec, owner = await self._port.spec_and_owner(job)
+            is_kept = key_of(job) not in self._port.deleted
+            self._change(lambda _now: self._judge.recall(job, spec if is_kept else None, owner))
+        except NotFound:
+            self._change(lambda _now: self._judge.recall(job, None, None))
+        except ClippoolError:
+            await asyncio.sleep(STORE_EVERY_S)
+        self._recalling.remove(job)
+
+    async def _restore(self) -> None:
+        self._judge.pauses += 1
+        try:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._read(), RESTORE_S)
+        finally:
+            self._judge.pauses -= 1
+        if self._store_at is None:
+            await self._read()
+
+    async def _read(self) -> None:
+        while not self._is_closed:
+            with suppress(Unavailable):
+                packed = (await self._port.stored(self._key)).get(self._key, b"")
+                self._change(partial(self._judge.restore, packed))
+                self._store_at = self._port.now() + STORE_EVERY_S
+                return
+            await asyncio.sleep(STORE_EVERY_S)
+
+    async def _store(self, packed: bytes, accounts: int) -> None:
+        try:
+            if packed:
+                await self._port.store(self._key, packed)
+        finally:
+            self._store_at = self._port.now() + max(STORE_EVERY_S, accounts / STORED_A_SECOND)
