@@ -483,7 +483,7 @@ def test_a_redo_leaves_lost_draws_as_it_leaves_those_of_reports():
             cluster.job(A),
             [LostDraw(0, cause.name.lower(), age_s, ("v", ""), bool(cut)) for cause, age_s, cut in kinds],
         )
-        expected = history_of(job.table.layout, job.redos)[0].outlasting(lost, 0, 0)
+        expected = history_of(job.table.layout, job.redos).outlasting(lost, 0, 0)
         shown = (rows := job.table.draws.sealed().array)[rows["stage"] == LOST]
         assert [
             (Cause(cause).name.lower(), round(age_s, 6))

@@ -26,7 +26,7 @@ from clippool.model.errors import (
     Unavailable,
 )
 from clippool.model.job import Failure, Job
-from clippool.model.note import Checkpoints, Note, RedoRequest, keep_end
+from clippool.model.note import Note, RedoRequest, keep_end
 from clippool.model.presence import PRESENT, Presence
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.ranges import Ranges, shard_set
@@ -37,11 +37,12 @@ from clippool.model.submission import Submission, check_goal, check_rollout_rule
 from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.protocol.admission.door import Door
 from clippool.protocol.consensus.state import State
-from clippool.protocol.consensus.taking_over import TakenOver, taken_over
+from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over
 from clippool.protocol.ingest.validation import out_of_range
 from clippool.protocol.job.closing import check_expected
 from clippool.protocol.job.costs import Heavy
 from clippool.protocol.job.notes import last_asked_ms
+from clippool.protocol.job.older_losses import with_older_losses
 from clippool.protocol.job.outcome import folded_at_close, redone, task_code_of
 from clippool.protocol.job.verdicts import kept_out_among
 from clippool.protocol.job.work import work_of
@@ -64,7 +65,7 @@ from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.joining import Joiner
 from clippool.protocol.reports.late_failures import apart
 from clippool.protocol.reports.redone import fields_of
-from clippool.protocol.reports.reruns import FailedShards, in_format
+from clippool.protocol.reports.reruns import FailedShards
 from clippool.protocol.reports.singles import has_singles
 from clippool.protocol.reports.sources import for_pooling, sources_in, workers_in
 from clippool.protocol.reports.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
@@ -352,19 +353,15 @@ class Jobs:
             spec = replace(spec, seed=self._random.getrandbits(53))
         check_goal(spec)
         check_rollout_rules(spec)
-        failed, checkpoints, is_untracked = FailedShards(), Checkpoints(), False
+        failed, is_untracked = FailedShards(), False
         old = None
         if spec.from_job:
             old = await self.decoded(closed := await self._closed(spec.from_job, "from_job"))
             spec = replace(spec, earlier_results=earlier_results(spec, old))
             failed.merge(taken.failed)
-            if spec.task:
-                checkpoints = taken.checkpoints
-            elif (lossy := {*taken.checkpoints, *taken.losses}) and old.result:
-                failed.add(lossy - set(old.result.counted))  # no scheduler will say which draws they lost
             doubted = taken.workers & doubted.union(old.result.doubted_workers if old.result else ())
             if old.result and closed.format < PROVENANCE_FORMAT:
-                # It kept no checkpoints, so its scheduler may have begun any shard that it lacks.
+                # It kept no record of starts, so its scheduler may have begun any shard that it lacks.
                 failed.add(
                     old.result.missing if old.spec.task else (one.shard for one in old.result.failures)
                 )
@@ -393,14 +390,12 @@ class Jobs:
             taken.digest,
             task_code,
             count,
-            losses=taken.losses if spec.task else {},
         )
         if spec.from_job and stored.format >= PROVENANCE_FORMAT:
             entry = replace(
                 entry,
                 failed=failed.packed,
                 doubted=tuple(sorted(doubted)),
-                checkpoints=checkpoints,
                 untracked_draws=is_untracked,
             )
         if old and old.result and stored.format >= UNVOUCHED_FORMAT:
@@ -452,13 +447,11 @@ class Jobs:
             failed.add(failed_late)
             without = kept_out_among(counted, old) | kept_out_among(late, old) if old.spec.task else set()
             taking = replace(spec, without_workers=sorted(without.union(spec.without_workers or ())) or None)
-            rows = (resumed := Resumed(taking, old)).rows(counted), resumed.rows(late)
+            listed, unknown = with_older_losses(old, counted)
+            rows = (resumed := Resumed(taking, old)).rows(listed), resumed.rows(late)
+            failed.add([*unknown, *losses_left_out(taking, old.spec, rows[0])])
             taken = taken_over(taking, *rows, Outdated(old.outdated), old.spec, failed.packed)
-            taken = taken._replace(
-                losses=in_format(resumed.losses(rows[0]), known_format),
-                checkpoints=resumed.checkpoints(),
-                failed=failed.packed if taken.failed is None else taken.failed,
-            )
+            taken = taken._replace(failed=failed.packed if taken.failed is None else taken.failed)
             return spec, taken, task_code_of(old, taken.workers)
 
         return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
+from clippool.model.spec import FORMAT
 from clippool.protocol.messages import Copy, Decide, Donation, Recover
 from clippool.protocol.placement.partitions import PartitionMap, Placement, node_of, partition_of
 from clippool.protocol.placement.recovery import (
@@ -85,6 +86,7 @@ class Rejoin:
         name, history = self._replica.name, self._history
         run_id = self._ports.random.getrandbits(62) + 1
         history.start(run_id)
+        history.format = FORMAT
         remembers_from = history.remembers_from
         while True:
             with suppress(Unavailable):

@@ -188,7 +188,7 @@ async def _change(
         if reducer.state.jobs.get(job.key) is not job:  # it has closed, and its table is freed
             return None
     cursor = Cursor(job.key, entry.nonce, slices, start if start < job.table.cells else 0, drawn)
-    return Change(cursor, entry if is_new else None, found, job.redos[:], job.note(with_checkpoints=False))
+    return Change(cursor, entry if is_new else None, found, job.redos[:], job.note())
 
 
 def _unsent(table: Table, names: Names, start: int, slices: Slices, by_others: list[Slices]) -> Reports:

@@ -1,8 +1,7 @@
 """Turns a series' open jobs into closed ones, which a restore can load and a `from_job` can carry on.
 
 Such a job may have had a result that is lost, so it is *interrupted*: cancelled, with no estimate. Any
-rollout that it lacks may have run after the backup, so each is marked as an unknown draw. That covers every
-start in the scheduler's checkpoints, so a series does not hold those.
+rollout that it lacks may have run after the backup, so each is marked as an unknown draw.
 """
 
 import math
@@ -120,7 +119,7 @@ def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJo
     if shown.result and not job.notes.cancelled:
         shown = replace(shown, result=replace(shown.result, interrupted=True))
     # With the job's nonce it would pass for its result, and close it in a cluster that still runs it.
-    closed = replace(closed, body=to_json(shown), nonce=entry.nonce ^ 1, failed=failed.packed, checkpoints={})
+    closed = replace(closed, body=to_json(shown), nonce=entry.nonce ^ 1, failed=failed.packed)
     counted = None if reports.is_empty else pack_reports(reports)
     return CheckedJob(closed, PackedJob(pack_closed(closed), counted, None))
 

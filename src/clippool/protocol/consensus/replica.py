@@ -16,6 +16,7 @@ from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job.drawn_notes import with_failures_so_far
 from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.older_losses import copy_of_losses
 from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.messages import (
     Accept,
@@ -271,6 +272,9 @@ class Replica:
         self.out.decided.append((key, decide.value))
         if job := self.state.jobs.get(key):
             self.touch(job)
+            is_older = isinstance(new := decide.value, Entry) and (new.checkpoints or new.losses)
+            if is_older and (copy := copy_of_losses(job, {}, self.state.names)):
+                self.on_copy(copy, now)
 
     def _keep_uncounted(self, job: JobReplica, restored: Proposal) -> None:
         """A backup's result closes this open job. What was saved to the job besides becomes late."""
@@ -310,8 +314,6 @@ class Replica:
             note = request.note
             if not job or not job.entry or note.generation > job.table.generation:
                 self.out.wanted.add(request.key)
-            elif note.tenure and not note.tenure.follows(job.notes.checkpoints_version):
-                return Nothing()
             # A request for a redo promises nothing until it is decided, so it may wait behind a seal.
             elif not job.is_sealed or (note.redos and note == Note(redos=note.redos)):
                 if not request.names_generation:
@@ -348,9 +350,8 @@ class Replica:
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
                 state.knows_workers = was_voided or table.has_heard_from(named)
             if look.detail in ("progress", "reports"):
-                is_whole = look.detail == "reports" and look.shard is None and not look.rollouts
                 state.seen = to_bitmap(table.seen_or_drawn())
-                state.note = job.note(look.shard, with_checkpoints=is_whole)
+                state.note = job.note(look.shard)
                 if table.draws.count and not look.rollouts:
                     state.note = with_failures_so_far(state.note, table.draws, table.layout, look.shard)
                 state.job_error = job.job_errors.describe()

@@ -10,7 +10,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.note import Checkpoints
 from clippool.model.provenance import Source, workers_of
 from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
@@ -37,8 +36,6 @@ class TakenOver(NamedTuple):
     digest: bytes = NO_REPORTS
     shards: float = 0  # with a single rollout as its share of one
     workers: frozenset[str] = frozenset()
-    losses: Losses = Losses()
-    checkpoints: Checkpoints = Checkpoints()
     failed: Failed = None  # in place of the old job's failed shards, if these reports show some of those
 
 

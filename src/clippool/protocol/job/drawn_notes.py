@@ -1,7 +1,5 @@
 """What a job's table of draws says beside its scores: why shards failed, what ran, and with which code."""
 
-from collections.abc import Sequence
-from itertools import chain
 from operator import attrgetter
 
 import numpy as np
@@ -15,11 +13,8 @@ from clippool.model.note import Note, keep_end
 from clippool.model.rollouts import Layout
 from clippool.model.spans import Ints
 from clippool.protocol.job.notes import Notes
-from clippool.protocol.job.redo_history import voided_losses
 from clippool.protocol.reports.drawn import texts_of
 from clippool.protocol.reports.draws.table import DrawTable
-from clippool.protocol.reports.reruns import Failed, FailedShards
-from clippool.protocol.reports.values import Entry, RedoDecision
 
 MAX_SHOWN_FAILURES = 1_000  # while a job runs, since each read finds them anew
 _OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
@@ -45,13 +40,6 @@ def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[
     (both := Notes()).add(note)
     both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(ran)}))
     return replace(both.total(both.failures.listed()), map_ended=note.map_ended)
-
-
-def with_unread_losses(failed: Failed, entry: Entry, redos: Sequence[RedoDecision]) -> bytes:
-    """A cell reads no checkpoint, nor the losses of reports that were left out. Their shards are reruns."""
-    (shards := FailedShards()).merge(failed)
-    shards.add(chain(entry.checkpoints, *voided_losses(entry, list(redos))))
-    return shards.packed
 
 
 def with_failures_so_far(note: Note, table: DrawTable, layout: Layout, shard: int | None) -> Note:

@@ -28,15 +28,16 @@ from clippool.protocol.messages import Accept, Copy, encode
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports.bulk import Bulk
+from clippool.protocol.reports.draws.listed import as_draws, by_rollout
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.outranked import THINNING_FORMAT
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
-from clippool.protocol.reports.reruns import failed_before
+from clippool.protocol.reports.reruns import as_forgotten, failed_before
 from clippool.protocol.reports.shortfall import MAX_ERROR
 from clippool.protocol.reports.singles import tally
 from clippool.protocol.reports.tables import NEVER, WHOLE, Table, source_of, with_draws
-from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, Losses, RedoDecision, Reports
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.record.doubts import NOBODY, Doubts
 
@@ -111,12 +112,10 @@ class JobReplica:
         self._covered: tuple[int, bool] = -1, False
         self.job_errors = JobErrors(entry.id)
         self.looks = Looks(self.spec, table, self.job_errors) if self.spec.stop else None
-        if entry.task_code or entry.failed or entry.checkpoints:
+        if entry.task_code or entry.failed or entry.unvouched:
             self.notes.add(
-                Note(task_code=entry.task_code, failed=entry.failed, checkpoints=entry.checkpoints)
+                Note(task_code=entry.task_code, failed=entry.failed, unvouched_workers=entry.unvouched)
             )
-        if entry.unvouched:
-            self.notes.add(Note(unvouched_workers=entry.unvouched))
         self._next_step()
         self.start_map(now)
 
@@ -132,6 +131,8 @@ class JobReplica:
             if one.request:
                 self.table.redo(shards_of(one), now, unpack_ranges(one.rollouts), unpack_ranges(one.reopened))
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
+            if one.lost:
+                self._keep_losses(one.lost, now)
         if self.looks and redos:
             self.looks.on_unsealed()
         if self.table.generation > before:
@@ -147,6 +148,13 @@ class JobReplica:
             self.start_map(now)
             if ending.ended_at is not None and self._closes_from <= before:
                 self.ending.end(now, ending.expect)
+
+    def _keep_losses(self, lost: Losses, now: float) -> None:
+        """A void report of an earlier release may have been the only record of these draws."""
+        lists, unknown = by_rollout(self.spec, lost)
+        draws = as_draws(self.spec, self.table.generation, lists)
+        self.table.merge(Reports(metrics=draws.metrics, draws=draws), now)
+        self.notes.failed.merge(as_forgotten(self.spec, unknown))
 
     def _next_step(self) -> None:
         self.step += 1
@@ -268,8 +276,8 @@ class JobReplica:
         waiting = self.notes.failures.waiting_in(range(self.spec.shards)[part])
         return [one for one in waiting if not self.table.has(one.shard)]
 
-    def note(self, shard: int | None = None, *, with_checkpoints: bool = True) -> Note:
-        total, ending = self.notes.total(self.failures(shard), with_checkpoints=with_checkpoints), self.ending
+    def note(self, shard: int | None = None) -> Note:
+        total, ending = self.notes.total(self.failures(shard)), self.ending
         if ending.ended_at is None:
             return total
         return replace(
@@ -318,7 +326,7 @@ class JobReplica:
         """A checksum of its note, its reports and its draws."""
         table = self.table
         if self._fingerprint[0] != table.edit:
-            note = self.note(with_checkpoints=False)
+            note = self.note()
             facts = (
                 replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
                 list(starmap(_Attempt, map(attrgetter("shard", "attempt"), note.failures))),

@@ -5,8 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from clippool.model.job import Failure
-from clippool.model.note import Checkpoints, Note, RedoRequest
-from clippool.protocol.job.checkpoints import merge_into
+from clippool.model.note import Note, RedoRequest
 from clippool.protocol.job.failures import Failures
 from clippool.protocol.reports.reruns import FailedShards
 from clippool.protocol.reports.values import RedoDecision
@@ -27,8 +26,6 @@ class Notes:
         self.versions: frozenset[str] = frozenset()
         self.redos: dict[str, RedoRequest] = {}
         self.failures, self.failed = Failures(), FailedShards()
-        self.checkpoints: Checkpoints = {}
-        self.checkpoints_version = 0
         self._task_code: dict[str, set[str]] = {}
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
@@ -45,8 +42,6 @@ class Notes:
         for failure in note.failures:
             self.failures.add(failure)
         self.failed.merge(note.failed)
-        merge_into(self.checkpoints, note.checkpoints)
-        self.checkpoints_version = max(self.checkpoints_version, note.checkpoints_version)
         for fingerprint, workers in note.task_code.items():
             self._task_code.setdefault(fingerprint, set()).update(workers)
         self._convicted.update(note.convicted_workers)
@@ -61,13 +56,10 @@ class Notes:
             waiting = (one for one in self.redos.values() if one.request not in done)
             self.redos = {one.request: one for one in waiting if not 0 < one.asked_ms < latest_ms}
 
-    def total(self, failures: list[Failure], *, with_checkpoints: bool = True) -> Note:
-        checkpoints, version = (
-            (dict(self.checkpoints), self.checkpoints_version) if with_checkpoints else ({}, 0)
-        )
-        scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run or checkpoints
+    def total(self, failures: list[Failure]) -> Note:
+        scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run
         asked = self.redos or self.versions
-        if not (failures or self.failed.packed or self.cancelled or asked or scheduled or version):
+        if not (failures or self.failed.packed or self.cancelled or asked or scheduled):
             return Note(deadline_s=self.deadline_s) if self.deadline_s else _NO_NOTE
         return Note(
             cancelled=self.cancelled,
@@ -78,8 +70,6 @@ class Notes:
             unvouched_workers=sorted(self._unvouched),
             rollouts_run=dict(sorted(self._rollouts_run.items())),
             failed=self.failed.packed,
-            checkpoints=checkpoints,
-            checkpoints_version=version,
             deadline_s=self.deadline_s,
             versions=sorted(self.versions),
         )

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.censoring import Redos
 from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
@@ -17,22 +18,21 @@ from clippool.model.note import Note
 from clippool.model.older_causes import with_older_causes
 from clippool.model.provenance import PROVENANCE_FORMAT
 from clippool.model.result import MetricResult, Redone
-from clippool.model.rollouts import ROLLOUTS_FORMAT
+from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
-from clippool.protocol.job.checkpoints import left_at_close
-from clippool.protocol.job.drawn_notes import failures_in, with_draws, with_unread_losses
+from clippool.protocol.job.drawn_notes import failures_in, with_draws
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
-from clippool.protocol.job.redo_history import with_losses_left
+from clippool.protocol.job.redo_history import history_of
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.drawn import STILL_RUNNING
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
-from clippool.protocol.reports.reruns import Failed, failed_at_close, have_failed
+from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
 from clippool.protocol.reports.sources import Folds
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
@@ -169,9 +169,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         failures = failures_in(stored.draws, entry.spec.most_rollouts or 1, are_lacking)
         note = with_draws(note, stored.draws, failures, folds.runners())
     sealed = sealed._replace(reports=reports, note=note)
-    failed = failed_at_close(entry, note, reports)
-    if stored.draws.rows:
-        failed = with_unread_losses(failed, entry, sealed.redos)
+    failed = failed_before(entry, note)
     pooled = None if sealed.cause == "cancelled" else _final_result(sealed, folds, failed)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
         return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
@@ -214,13 +212,12 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
         failed=failed,
-        checkpoints=left_at_close(entry, note.checkpoints, reports, partial)
-        if entry.stored.format >= ROLLOUTS_FORMAT
-        else {},
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")
-    return with_losses_left(closed, entry, sealed.redos, reports, partial)
+    if entry.spec.task and stored.rows and sealed.redos:
+        return replace(closed, redos=Redos(history_of(Layout.of(entry.spec), sealed.redos).workers))
+    return closed
 
 
 def folded_at_close(closed: Closed, rows: Reports) -> Reports:

@@ -29,7 +29,7 @@ from clippool.protocol.reports.draws.voiding import after_redos
 from clippool.protocol.reports.ended import COVERAGE_FORMAT, ENDED_FORMAT
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of, unpack_ranges
-from clippool.protocol.reports.reruns import in_format, losses_listed_in
+from clippool.protocol.reports.reruns import losses_listed_in
 from clippool.protocol.reports.singles import arrived_in, by_rollout, padded, shards_of_cells
 from clippool.protocol.reports.tables import Table
 from clippool.protocol.reports.values import CONFLICTING, Losses, RedoDecision, Reports
@@ -121,7 +121,7 @@ def decide_redos(
                 keeps_close=is_held and request.request.startswith(OWN_REDO),
                 rollouts=pack_ranges(rollouts),
                 reopened=pack_ranges(reopened),
-                losses=in_format(losses, known_format),
+                lost=losses,
                 ends=known_format >= ENDED_FORMAT and not job.spec.task,
                 keeps_coverage=known_format >= COVERAGE_FORMAT and not (job.spec.task or job.spec.stop),
             )

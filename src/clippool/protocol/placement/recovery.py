@@ -196,6 +196,7 @@ class DiskHistory(msgspec.Struct):
     # A version of the map. The disk has lost nothing since, so `whole` has each later slot in which it voted.
     remembers_from: int | None = None
     marks: dict[int, int] = {}  # by partition. A mark counts only while `whole` has its partition
+    format: int = 0  # of the release that last claimed its slots. 0 up to release 0.15
 
     def vouch(self, witnessed_id: str, supervision_id: str) -> None:
         """A witness shows that the log has lost nothing since it was written under `witnessed_id`."""

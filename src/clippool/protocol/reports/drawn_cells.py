@@ -105,7 +105,7 @@ def lost_lists(draws: Draws, lost: LostRows, per_shard: int) -> Lists:
         (lost.rollout % per_shard).tolist(),
         map(_CAUSES.__getitem__, lost.cause.tolist()),
         lost.age_s.tolist(),
-        [(one.name, one.team) for one in losers],
+        [(one.name, one.team) if one.name else UNSET for one in losers],
         [one or UNSET for one in lost.cut_short.tolist()],
         [SUSPICIONS[one] or UNSET for one in lost.suspect.tolist()],
     )

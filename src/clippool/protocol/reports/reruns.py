@@ -15,13 +15,10 @@ from numpy.typing import NDArray
 from clippool.model.censoring import losses_of
 from clippool.model.note import Note
 from clippool.model.provenance import (
-    LOST_BY_FORMAT,
-    PROVENANCE_FORMAT,
     RETRIED,
     LostDraw,
     Provenance,
     Source,
-    plain,
     source_key,
 )
 from clippool.model.spec import Spec
@@ -104,18 +101,6 @@ def failed_before(entry: Entry, note: Note) -> Failed:
     return _with_forgotten(entry.failed, note.failed, entry.spec.shards) if note.failed else entry.failed
 
 
-def failed_at_close(entry: Entry, note: Note, counted: Reports) -> Failed:
-    """As `failed_before`, with the failed shards that are left for a later job to run again.
-
-    A shard with a checkpoint is not among them, since that says which of its draws were lost.
-    """
-    if not entry.spec.task or not note.failed or entry.stored.format < PROVENANCE_FORMAT:
-        return failed_before(entry, note)
-    are_left = have_failed(note.failed, entry.spec.shards)
-    are_left[counted.array["shard"]] = are_left[list(note.checkpoints)] = False
-    return pack_failed(are_left | have_failed(failed_before(entry, note) or b"", entry.spec.shards))
-
-
 def lost_with(source: Source, without: Container[str] = ()) -> tuple[LostDraw, ...]:
     """The draws that are lost once this report is left out: those that it lists, and other workers' in it.
 
@@ -136,8 +121,7 @@ def losses_listed_in(
 ) -> Losses:
     """The lost draws in the rows of these shards and sources, which are being left out with their worker.
 
-    A stand-in's row is the only record of the draws that other workers lost before it. Those stay lost, so
-    the scheduler must list them again with the next stand-in.
+    A stand-in's row is the only record of the draws that other workers lost before it. Those stay lost.
     """
     listing = {key: lost for key in np.unique(keys).tolist() if (lost := lost_with(sources[key], without))}
     has_lost, found, room = np.isin(keys, np.fromiter(listing, np.uint64)), Losses(), MAX_KEPT_LOSSES
@@ -146,13 +130,6 @@ def losses_listed_in(
             break
         found.setdefault(shard, []).extend(listing[key])
     return found
-
-
-def in_format(losses: Losses, known_format: int) -> Losses:
-    """As the nodes of that format can keep them."""
-    if known_format >= LOST_BY_FORMAT:
-        return losses
-    return {shard: list(map(plain, lost)) for shard, lost in losses.items()}
 
 
 def with_reruns(spec: Spec, reports: Reports, failed: Failed) -> Reports:

@@ -182,7 +182,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
     failed: bytes = b""  # the packed `reruns.FailedShards` of its `from_job`, from format 8 on
     doubted: tuple[str, ...] = ()  # the workers whose reports were in doubt when it took them over
-    checkpoints: Checkpoints = {}  # that its `from_job` left
+    checkpoints: Checkpoints = {}  # that its `from_job` left. Only up to 0.15, like `losses`
     arrived: float = 0  # `taken_over` unrounded, if single rollouts make it a fraction
     losses: Losses = {}  # of its `from_job`, that were listed in reports which it does not have
     untracked_draws: bool = False  # its `from_job` may have lost draws that it does not list
@@ -214,9 +214,10 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     keeps_close: bool = False  # the service asked for it in a held job, which only its team can close
     rollouts: bytes = b""  # the numbers of the void single rollouts of other shards. See `redone.pack_ranges`
     reopened: bytes = b""  # as in `Redone`, and packed likewise
-    losses: Losses = {}  # listed in the reports of `without`
+    losses: Losses = {}  # up to 0.15, in place of `lost`
     ends: bool = False  # some of those earlier reports, wherever they turn up. See `ended`
     keeps_coverage: bool = False  # from now on, such a whole report stays while its job may need it
+    lost: Losses = {}  # listed in the reports that it voids. They become rows of the job's table
 
 
 class _WithSpec(msgspec.Struct):
@@ -257,12 +258,11 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
         int, int
     ] = {}  # the `generations` of `duplicates.Outdated`, which rank its late reports too
     is_restored: bool = False  # it came from a backup, so it may have had other late reports
-    failed: bytes | None = None  # see `reruns.failed_at_close`
-    checkpoints: Checkpoints = {}  # see `checkpoints.left_at_close`
+    failed: bytes | None = None  # see `reruns.failed_before`
+    checkpoints: Checkpoints = {}  # up to 0.15, of the shards that lacked some scores
     is_deleted: bool = False  # then this is its `amendments.tombstone`
-    # From format 12 on, for a job that resumes it. See `redo_history.with_losses_left`.
-    losses: Losses | UnsetType = UNSET
-    redos: Redos | UnsetType = UNSET
+    losses: Losses | UnsetType = UNSET  # up to 0.15, listed in the reports that redos left out
+    redos: Redos | UnsetType = UNSET  # for a job that resumes it, since they change its reports' lost draws
 
     def __post_init__(self) -> None:
         """A node of 0.9 drops `failed` from a result that a later release made, but the body shows it."""

@@ -4,14 +4,17 @@ The oldest segments may be gone. A job that was in them is in the archive, or ha
 on.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import cache
 
+from clippool.model.note import Checkpoints
 from clippool.protocol.consensus.blobs import Blobs
 from clippool.protocol.consensus.state import State
 from clippool.protocol.draws.intake import replay_write
 from clippool.protocol.ingest.intake import merge_frame
 from clippool.protocol.job.job import JobReplica
+from clippool.protocol.job.older_losses import copy_of_losses, keep_latest
 from clippool.protocol.messages import (
     Accept,
     AddNote,
@@ -51,6 +54,7 @@ def replay(
     """
     history, misfits, blobs = DiskHistory(), set[int](), Blobs()
     bare: dict[int, Closed | None] = {}  # the archive's jobs that lack reports, with the results it can read
+    checkpoints = defaultdict[int, Checkpoints](dict)  # by key
 
     @cache
     def is_archived(key: int) -> bool:
@@ -103,8 +107,12 @@ def replay(
                 if (job := state.jobs.get(record.key)) and job.may_thin(record.step):
                     list(job.table.thin(record.start, record.bars))
             case Checkpoint():
+                if record.history.format and not history.format:
+                    _read_older_losses(state, checkpoints, now)
                 history = record.history
             case _:
+                if isinstance(record, AddNote | Copy) and record.note.checkpoints:
+                    keep_latest(checkpoints[record.key], record.note.checkpoints)
                 is_closed = record.key in state.unarchived or is_archived(record.key)
                 if not is_closed and not _apply(state, record, now):
                     misfits.add(record.key)
@@ -116,9 +124,18 @@ def replay(
             state.decide(Decide(key, 0, closed), now)
         elif key in state.jobs:
             state.set_aside(state.jobs[key])
+    if not history.format:
+        _read_older_losses(state, checkpoints, now)
     for job in state.jobs.values():
         job.stopped_at = now if job.entry else None
     return history, misfits - bare.keys()
+
+
+def _read_older_losses(state: State, checkpoints: dict[int, Checkpoints], now: float) -> None:
+    """Where an earlier release's records end. Every replay finds the same, so nothing is logged."""
+    for key, job in state.jobs.items():
+        if copy := copy_of_losses(job, checkpoints.pop(key, {}), state.names):
+            state.merge(copy, now)
 
 
 def _apply(state: State, record: AddNote | Prepare | Accept | Decide | Copy, now: float) -> bool:
