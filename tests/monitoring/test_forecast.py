@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from clippool.scheduler.backlog import Backlog
 
+from clippool.model.backlog import Backlog
 from clippool.model.spec import Spec
 from clippool.model.stop import Goal
 from clippool.protocol.reports.values import Reports

@@ -3,13 +3,14 @@
 import asyncio
 
 import pytest
-from clippool.dispatch.schedulers import TICK_S, Schedulers
 
+from clippool.cell.cell import Cell
+from clippool.cell.interface import TURN_S
+from clippool.dispatch import leader
+from clippool.dispatch.places import Places
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.reducer.background import FREE_PASSES, Background
-from clippool.server.routing import Request
-from clippool.wire.work import Tell, WorkerInfo, encode
 from tests.reducer.staging import run
 
 
@@ -33,21 +34,23 @@ def test_jobs_that_wait_for_workers_are_not_paced_by_their_rollouts():
 
 @pytest.mark.slow
 def test_reducers_that_schedule_all_the_time_still_admit_jobs(monkeypatch):
-    def tick(schedulers, **options):
-        asyncio.get_running_loop().spend(4 * TICK_S)
-        real(schedulers, **options)
+    def turn(cell, now):
+        asyncio.get_running_loop().spend(4 * TURN_S)
+        return real(cell, now)
 
     async def scenario(world):
-        request = Request({}, {}, encode(Tell(WorkerInfo("w", "t:f", "rack"))))
-        monkeypatch.setattr(Schedulers, "_tick", tick)
-        monkeypatch.setattr(Schedulers, "_is_idle", False)
         for name in world.processes:
-            await world.call(lambda reducer: world.routes[reducer]["/v1/work/tell"](request), name)
+            places = Places(sorted(world.processes), 0)
+            task = next(task for number in range(99) if places.owner_of(task := f"t:f{number}") == name)
+            asked = task, Submission.of(Spec(1, 600, rollouts_per_shard=1, task=task))
+            await world.call(lambda one, asked=asked: one.jobs.submit(asked[0][2:], asked[1]), name)
+        monkeypatch.setattr(Cell, "turn", turn)
+        monkeypatch.setattr(leader, "QUIET_TURN_S", TURN_S)
         await asyncio.sleep(30)
         assert min(one.loop.busy_s for one in world.processes.values()) > 25
         assert await submit_all(world, [Spec(2000, 600)] * 100) == []
 
-    real = Schedulers._tick
+    real = Cell.turn
     run(scenario)
 
 
@@ -84,14 +87,3 @@ def test_a_vote_that_takes_several_passes_waits_for_one_slice():
 
 def test_the_background_keeps_a_share_beside_endless_other_work():
     assert events_with(100, 0.004).count("S") >= 100 // 3
-
-
-def test_a_caller_gets_the_value_or_the_error_of_its_slice():
-    async def main():
-        background = Passes().background
-        assert await background.call(lambda: 7) == 7
-        with pytest.raises(ZeroDivisionError):
-            await background.call(lambda: 1 / 0)
-        assert await background.call(lambda: 8) == 8
-
-    asyncio.run(main())

@@ -38,6 +38,7 @@ from clippool.cell import (
     listing,
     loading,
     matching,
+    outlook,
     retries,
     sessions,
     settling,
@@ -53,8 +54,10 @@ from clippool.cell.judge import Judge
 from clippool.cell.silence import Silence
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE
+from clippool.model.backlog import Backlog
 from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.model.fleet import Verdict, WorkerStatus
+from clippool.model.views import RunningRollout
 from clippool.wire.fleet import Hello
 
 QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
@@ -202,6 +205,12 @@ class Cell:
     def waiting_for(self, token: int) -> str | None:
         """What keeps this job from getting grants, if it is not just its turn or a lack of workers."""
         return listing.waiting_for(self._state, self._job(token), self._now)
+
+    def backlog(self, token: int, now: float) -> Backlog | None:
+        return outlook.backlog(self._state, self._job(token), now)
+
+    def running(self, token: int, shard: int) -> list[RunningRollout]:
+        return outlook.running(self._state, self._job(token), shard)
 
     def check(self) -> None:
         """Raises `AssertionError` if its state breaks a rule."""

@@ -36,7 +36,8 @@ def _count(state: State, rows: Array, now: float) -> None:
     draws, worker = state.draws, state.draws.worker[rows]
     groups, seconds, is_sound = state.group_rows(rows), draws.age[rows], ~state.workers.is_odd.take(worker)
     is_sound &= state.workers.allowance.take(worker) == np.inf
-    state.workers.last_job[worker] = draws.job.take(rows)
+    state.workers.last_job[worker] = jobs = draws.job.take(rows)
+    state.jobs.scored_at[jobs] = now
     slow.note_ended(state, worker, groups, seconds, is_finished=True)
     lengths.tally(state, groups[is_sound], seconds[is_sound])
     retries.note_success(state, rows, now)

@@ -149,6 +149,7 @@ class JobTable(Table):
     saved = column(np.intp)
     saving_since = column(np.float64)  # when it last had all saved, or saved some
 
+    scored_at = column(np.float64, -math.inf)
     sound_rollout = column(np.intp, -1)  # one that has scored
     streak = column(np.intp)  # of first failures, since its last score
     streak_worker = column(np.intp)  # the one that had them all, or -1

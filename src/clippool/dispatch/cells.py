@@ -36,6 +36,8 @@ class _Question(msgspec.Struct, array_like=True):
 
     task: str = ""
     job: str = ""
+    shard: int | None = None  # whose running draws are wanted
+    is_of_backlog: bool = False
 
 
 class Cells(Operators):
@@ -138,19 +140,26 @@ class Cells(Operators):
             return encode([status for leader in here for status in leader.cell.statuses(now)])
         leader = self.leaders.get(question.task)
         if not leader or (token := leader.jobs.token_of(question.job)) is None:
-            return encode(FleetView())
+            return encode(None if question.is_of_backlog else FleetView())
         cell = leader.cell
+        if question.is_of_backlog:
+            return encode(cell.backlog(token, now))
+        if question.shard is not None:
+            return encode(FleetView(running=cell.running(token, question.shard)))
         workers, slow = cell.live_workers(token, now), cell.slow_workers(token, now)
         return encode(FleetView(workers, slow, waiting_for=cell.waiting_for(token)))
 
     async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
         reducer = self._port.places.owner_of(task := spec.task or "")
-        answer = reducer and await self._ask(reducer, _Question(task, job), FLEET_TIMEOUT_S)
+        answer = reducer and await self._ask(reducer, _Question(task, job, shard), FLEET_TIMEOUT_S)
         return msgspec.json.decode(answer, type=FleetView) if answer else FleetView()
 
     async def backlog(self, task: str, job: str) -> Backlog | None:
-        """Cells do not tell of their queues yet, so a forecast goes by the job's own pace."""
-        return None
+        """None if the task's leader does not answer, or does not have the job yet."""
+        reducer = self._port.places.owner_of(task)
+        answer = reducer and await self._ask(reducer, _Question(task, job, None, True), FLEET_TIMEOUT_S)
+        found: Backlog | None = msgspec.json.decode(answer, type=Backlog | None) if answer else None
+        return found
 
     async def _statuses(self) -> list[bytes | None]:
         asked = (self._ask(one, _Question(), STATUSES_TIMEOUT_S) for one in self._port.live_reducers())

@@ -117,9 +117,8 @@ class ScheduledJobs:
         if not (name in peers.heartbeats and peers.heartbeats[name].run_id):
             return False
         patience_s = min(LEADS_SILENT_S + LEADS_LAGS * peers.lag_s(name), MAX_LEADS_SILENT_S)
-        return peers.is_live(name) or (
-            name in self.places.reducers and peers.may_be_stalled(name, patience_s)
-        )
+        is_kept = name in self.places.reducers and peers.may_be_stalled(name, patience_s)
+        return is_kept or (peers.is_live(name) and not peers.is_missed(name, patience_s))
 
     def _reached_by_most(self, heard: list[str]) -> list[str]:
         """Those that may schedule. Every reducer must pick the same, whichever of them it hears itself.

@@ -8,13 +8,9 @@ one at a time, and a few passes with none follow each.
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from functools import partial
-from typing import TypeVar
 
 SHORT_S = 0.001  # so much work may run in one pass
 FREE_PASSES = 5  # after that. They end early once they have taken as long, which is the background's share
-
-T = TypeVar("T")
 
 
 class Background:
@@ -30,12 +26,6 @@ class Background:
         if not self._is_due:
             self._is_due = True
             self._loop.call_soon(self._run)
-
-    async def call(self, work: Callable[[], T]) -> T:
-        """As `soon`, but waits for its value or its error."""
-        done: asyncio.Future[T] = self._loop.create_future()
-        self.soon(partial(_settle, done, work))
-        return await done
 
     def _run(self) -> None:
         began_at, busy_s = self._now(), self._busy_s()
@@ -54,11 +44,3 @@ class Background:
             self._loop.call_soon(self._run)
         else:
             self._is_due = False
-
-
-def _settle(done: "asyncio.Future[T]", work: Callable[[], T]) -> None:
-    if not done.cancelled():
-        try:
-            done.set_result(work())
-        except Exception as error:
-            done.set_exception(error)

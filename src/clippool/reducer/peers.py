@@ -266,6 +266,12 @@ class Peers:
         silent_s = max(self.unheard_s(reducer), self.silent_for_s(reducer))
         return silent_s < for_s and reducer not in self._hung_up
 
+    def is_missed(self, reducer: str, for_s: float) -> bool:
+        """Whether it has been unheard for so long, and a peer that times it more closely agrees."""
+        return self.unheard_s(reducer) > max(for_s, 2 * self._turns * SLOW_TICK_S) and any(
+            reducer in (self.heartbeats[name].unheard or ()) for name in self._live
+        )
+
     def may_be_gone(self, reducer: str) -> bool:
         """Whether it has been silent for longer than one that its supervisor keeps restarting."""
         return self.silent_for_s(reducer) > (

@@ -96,19 +96,20 @@ def forecast(spec: Spec, reports: Reports, now: Moment) -> Forecast:
         Forecast(None if pace.seconds is None or backlog.ahead else float(pace.seconds.sum())),
         0.0,
     )
-    if backlog.undealt and (
-        rate := backlog.shards_per_s
-    ):  # its own pace may be that of its time in the queue
-        queued_s = backlog.ahead / rate
-        found = Forecast(queued_s + (to_do if backlog.ahead else pace.work) / rate + backlog.draining_s)
-    is_trickle = pace.seconds is not None and to_do < TRICKLE * backlog.shards_per_s * pace.seconds.sum()
+    per_shard = spec.planned_rollouts or 1
+    if rate := backlog.per_s / per_shard:  # its own pace may be that of its time in the queue
+        queued_s, work = backlog.ahead / backlog.per_s, to_do if backlog.ahead else pace.work
+        found = Forecast(queued_s + bool(backlog.undealt) * work / rate + backlog.draw_s)
+    is_trickle = pace.seconds is None or to_do < TRICKLE * rate * pace.seconds.sum()
+    usual_s = max(STALL_PAUSES * backlog.draw_s, min(MIN_STALL_S, spec.deadline_s / 10))
+    stalled_s = pace.stalled_s or backlog.quiet_s * (backlog.quiet_s > usual_s)
     if backlog.ahead and (is_trickle or not backlog.running):
-        text = f"It is queued behind {backlog.ahead:,} of other jobs' shards."
+        text = f"It is queued behind {backlog.ahead:,} of other jobs' rollouts."
         found = found._replace(outlook="waiting", outlook_text=text)
     elif backlog.undealt and not backlog.running:
         return Forecast(None, None, "waiting", "None of its shards is running: it waits for a free slot.")
-    elif pace.stalled_s:
-        text = f"No report has come for {duration(pace.stalled_s)}, which is far longer than usual for it."
+    elif stalled_s:
+        text = f"No report has come for {duration(stalled_s)}, which is far longer than usual for it."
         return Forecast(None, None, "stalled", text)
     if found.time_left_s is None:
         return found

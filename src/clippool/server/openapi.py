@@ -178,6 +178,9 @@ OPERATIONS = {
     "POST /v1/records": Operation(
         "saveRecords", "For the SDK: save packed reports", {200: "application/msgpack"}, "application/msgpack"
     ),
+    "POST /v1/work/{name}": Operation(
+        "refuseOldWorker", "Tell a `clippool worker` before 0.16 to upgrade", {409: Problem}
+    ),
     "POST /v1/fleet": Operation(
         "carryFrames",
         "For `clippool worker`: carry its frames through a proxy that passes no upgrade",

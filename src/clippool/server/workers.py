@@ -6,7 +6,7 @@ import msgspec
 
 from clippool.dispatch.cells import Cells
 from clippool.model.codec import to_json
-from clippool.model.errors import Forbidden
+from clippool.model.errors import Conflict
 from clippool.model.fleet import WorkerList
 from clippool.model.presence import Presence
 from clippool.record.listing import with_doubts
@@ -14,8 +14,6 @@ from clippool.reducer.process import Reducer
 from clippool.server import limits
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response, Route
-
-OLD_WORKERS_PATHS = "/v1/work/take", "/v1/work/tell", "/v1/work/mates"
 
 
 def routes(scheduling: Cells, reducer: Reducer, access: Access) -> list[Route]:
@@ -25,7 +23,7 @@ def routes(scheduling: Cells, reducer: Reducer, access: Access) -> list[Route]:
         return Response(to_json(await access.workers(request.caller, fleet)))
 
     return [
-        *(Route("POST", path, "report", _refuse) for path in OLD_WORKERS_PATHS),
+        Route("POST", "/v1/work/{name}", "report", _refuse),
         Route("GET", "/v1/workers", "read", workers, bulky=True),
         Route("POST", "/v1/workers/ban", "admin", _handler(scheduling.ban)),
         Route("POST", "/v1/workers/clear", "admin", _handler(scheduling.clear)),
@@ -34,7 +32,7 @@ def routes(scheduling: Cells, reducer: Reducer, access: Access) -> list[Route]:
 
 
 def _refuse(_request: Request) -> Awaitable[Response]:
-    raise Forbidden("this worker is older than 0.16, and its cluster is not: upgrade clippool on its machine")
+    raise Conflict("this worker is older than 0.16, and its cluster is not: upgrade clippool on its machine")
 
 
 def _handler(
