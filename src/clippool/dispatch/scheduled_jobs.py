@@ -78,7 +78,7 @@ class ScheduledJobs:
         for key, job in reducer.state.jobs.items():
             if job.entry:
                 self._on_decided(key, job.entry)
-        reducer.tasks.every(FAILURE_TIMEOUT_S, self._tick)
+        reducer.tasks.every(FAILURE_TIMEOUT_S, self._tick, CONFIRM_EVERY_S)
 
     # Who schedules
 

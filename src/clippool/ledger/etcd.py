@@ -46,7 +46,7 @@ class EtcdStore:
     """Build it inside a running loop. It asks the member on the node `prefer` first.
 
     A call costs both ends milliseconds, and several parts of a reducer poll keys that seldom change. So
-    scans of single keys are cached for `trust_s` after any such scan has found the ledger's revision
+    scans that find few keys are cached for `trust_s` after any such scan has found the ledger's revision
     unchanged. Such a scan also shows that it is recent: two members of five that are cut off together would
     agree on stale values for good.
 
@@ -60,7 +60,7 @@ class EtcdStore:
         self._searches, self._searched = searches, 0
         self._search: asyncio.Task[None] | None = None
         self._trust_s, self._trusted_until, self._scanned_revision = trust_s, 0.0, 0
-        self._scanned: dict[bytes, list[Stored]] = {}  # single keys, as of that revision
+        self._scanned: dict[tuple[bytes, bytes], list[Stored]] = {}  # by range, as of that revision
         self.give_up_after_s = GIVE_UP_AFTER_S
         self.members: list[Member] = []
         self._tls, self._prefer = tls, prefer
@@ -146,8 +146,8 @@ class EtcdStore:
         found: list[Stored] = []
         now, is_one_key = asyncio.get_running_loop().time(), end == start + b"\0" and not keys_only
         is_trusted = now < self._trusted_until and self._scanned_revision >= self._seen_revision
-        if is_one_key and is_trusted and start in self._scanned:
-            return self._scanned[start][:]
+        if (is_whole := not (limit or keys_only)) and is_trusted and (start, end) in self._scanned:
+            return self._scanned[start, end][:]
         while True:
             wanted = min(self._page_keys, limit - len(found)) if limit else self._page_keys
             request = rpc.RangeRequest(
@@ -163,12 +163,13 @@ class EtcdStore:
                 raise
             if len(page) == self._page_keys and 2 * sum(len(one.value) for one in page) < SCAN_PAGE_BYTES:
                 self._page_keys = min(2 * len(page), SCAN_PAGE_KEYS)
+            is_few = is_whole and not found and len(page) < MIN_SCAN_PAGE_KEYS
             found += page
-            if is_one_key:
-                # A member that is behind may agree on this key, and must not vouch for the cached ones.
+            if is_few:
+                # A member that is behind may agree on these keys, and must not vouch for the cached ones.
                 if (revision := max(revisions)) != self._scanned_revision:
                     self._scanned, self._scanned_revision = {}, revision
-                self._scanned[start], self._trusted_until = page, now + self._trust_s
+                self._scanned[start, end], self._trusted_until = page, now + self._trust_s
             if len(page) < wanted or len(found) == limit:
                 return found
             start = found[-1].key + b"\0"

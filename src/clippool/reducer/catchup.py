@@ -22,7 +22,7 @@ from clippool.protocol.placement.health import has_lost_quorum
 from clippool.protocol.placement.partitions import Placement, partition_of
 from clippool.protocol.placement.recovery import can_decide_without
 from clippool.protocol.reports.values import Closed
-from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
+from clippool.protocol.timing import CALL_TIMEOUT_S, CALM_S, SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import Driver
 from clippool.reducer.late import LateReads
@@ -105,7 +105,7 @@ class CatchUp:
 
     def start(self) -> None:
         self._tasks.every(SLOW_TICK_S, self._follow_all)
-        self._tasks.every(SLOW_TICK_S / 2, self._sweep)
+        self._tasks.every(SLOW_TICK_S / 2, self._sweep, CALM_S)
         self._tasks.every(COMPARE_LATE_EVERY_S, self._compare_late)
         self._tasks.every(SLOW_TICK_S, self._judge_late)
         self._tasks.every(SWEEP_EVERY_S, self._forget_blobs)
@@ -176,6 +176,7 @@ class CatchUp:
         """Called from any thread."""
         self.repair.forget_late_copies()
         self._sweeps_wanted += 1
+        self._tasks.stir()
 
     # Following siblings
 

@@ -46,6 +46,10 @@ class Lobby:
             if not request.is_slow:
                 self._requests.remove(request)
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._requests
+
     def tick(self, partition_map: PartitionMap) -> None:
         """A slow request is told of once more after its wait, while it is on its way to the replicas."""
         if not self._requests:

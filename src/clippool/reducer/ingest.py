@@ -497,6 +497,10 @@ class Ingest:
                     self._relays.note_missed(reducer, self._now())
             self._send(batch, self._direct_routes())
 
+    @property
+    def is_idle(self) -> bool:
+        return not (self._batches or self._window)
+
     def tick(self) -> None:
         """Answer the requests that are settled, so that they do not wait for a slow or dead replica set."""
         # A slow replica must not hold the window. Its lag is mostly other work, which fewer reports add to.

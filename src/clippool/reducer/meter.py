@@ -35,9 +35,10 @@ class Meter:
         )
         return sum(max(end - max(start, since), 0) for start, end in pauses) > STANDSTILL_S
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, due_s: float = TICK_S) -> None:
+        """`due_s` is how long after the last one it was due."""
         elapsed_s, self._ticked_at = now - self._ticked_at, now
-        self.stall_s = max(elapsed_s - TICK_S, 0)
+        self.stall_s = max(elapsed_s - due_s, 0)
         if elapsed_s > PAUSE_S:
             self._pauses.append((now - elapsed_s, now))
         lag_s = min(self.stall_s, SLOW_TICK_S + 2 * self.lag_s)  # one long pause is no queue

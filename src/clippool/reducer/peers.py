@@ -106,6 +106,7 @@ class Peers:
         for reducer in self.everyone:
             self._live_at.setdefault(reducer, self._now())
         self._network.set_nodes(nodes)
+        self._tasks.stir()
 
     def set_siblings(self, siblings: set[str]) -> None:
         self._watched_since |= dict.fromkeys(siblings - self.siblings, self._now())
@@ -278,6 +279,11 @@ class Peers:
             RETURNS_WITHIN_S if reducer in self.heartbeats else HEARD_WITHIN_S
         )
 
+    def is_any_sibling_late(self) -> bool:
+        """Whether one has missed a heartbeat."""
+        due_at = self._now() - 3 * TICK_S
+        return any(self._heard_at.get(name, -math.inf) < due_at for name in self.siblings)
+
     def unheard_s(self, reducer: str) -> float:
         return 0 if reducer == self.name else self._now() - self._heard_at.get(reducer, -math.inf)
 
@@ -389,6 +395,8 @@ class Peers:
         self.heartbeats[sender], self._beat_at[sender] = heartbeat, self._now()
         if self._is_too_old(sender) and (not last or last.format != heartbeat.format):
             logger.warning("%s runs a release that is too old for this one: stop it, and upgrade it", sender)
+        if heartbeat.unheard or heartbeat.waiting_for or heartbeat.is_busy or heartbeat.sheds_schedulers:
+            self._tasks.stir()
         self.clock.hear(heartbeat.clock_ms)
         self.on_heartbeat(sender, heartbeat)
         if sender not in self._heard:  # answer at once, so that it learns that the link works

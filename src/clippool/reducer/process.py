@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -13,7 +14,7 @@ from clippool.model.note import Note
 from clippool.model.spec import FORMAT, key_of
 from clippool.protocol.admission.capacity import idle
 from clippool.protocol.admission.duties import duties
-from clippool.protocol.admission.pacing import Admission
+from clippool.protocol.admission.pacing import Admission, Led
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
@@ -28,7 +29,7 @@ from clippool.protocol.placement.slowness import Slowness
 from clippool.protocol.reports.tables import NEVER
 from clippool.protocol.reports.values import Entry, Reports
 from clippool.protocol.sync.replay import replay
-from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
+from clippool.protocol.timing import CALM_S, RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.reducer.absences import Absences
 from clippool.reducer.amending import Amender
 from clippool.reducer.answers import Answers
@@ -143,6 +144,8 @@ class Reducer:
         self._mover = Mover(driver, history, archiver, catch_up, maps, peers, ports, tuning)
         self._absences = Absences(self.replica, history, archiver, maps, peers, ports.clock, tuning)
         self.meter, self._ticks = Meter(state, ports), 0
+        self._strides = 1  # the ticks from the last one to the next
+        self._duties, self._duties_at = (list[Led](), 0.0), -math.inf
         self._slowness = Slowness()
         self._heartbeat = Heartbeat(waiting_for="its own start")
         self._lost: set[str] = set()
@@ -211,15 +214,15 @@ class Reducer:
         self.driver.listen()
         self._answers.listen()
         self._beat(0, to_everyone=True)
-        tasks.every(TICK_S, self._rejoin.recover_all)
+        tasks.every(TICK_S, self._rejoin.recover_all, CALM_S)
         tasks.every(SLOW_TICK_S / 4, archiver.archive_if_due)
         tasks.every(SLOW_TICK_S, archiver.reclaim_if_due)
         self._catch_up.start()
         self.amender.start()
-        tasks.every(SLOW_TICK_S / 2, self._mover.replan)
-        tasks.every(SLOW_TICK_S / 2, self._mover.move)
-        tasks.every(SLOW_TICK_S / 2, self._absences.review)
-        tasks.every(SLOW_TICK_S / 2, self._absences.mark)
+        tasks.every(SLOW_TICK_S / 2, self._mover.replan, CALM_S)
+        tasks.every(SLOW_TICK_S / 2, self._mover.move, CALM_S)
+        tasks.every(SLOW_TICK_S / 2, self._absences.review, CALM_S)
+        tasks.every(SLOW_TICK_S / 2, self._absences.mark, CALM_S)
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
         tasks.every(WATCH_AGAIN_S, self._compare)
         tasks.every(UPKEEP_S, self._upkeep)
@@ -251,6 +254,7 @@ class Reducer:
         if self._history.is_written_off(self.name, partition_map):
             self.tasks.fail(WrittenOff())  # and no checkpoint gets this map, so a restart finds the same
             return
+        self.tasks.stir()
         self.replica.adopt(partition_map)
         self.ingest.set_map(partition_map)
         self._mover.note_held()
@@ -273,6 +277,7 @@ class Reducer:
         raise RuntimeError("the partition map names another process for this reducer")
 
     def _on_peer_change(self, reducer: str) -> None:
+        self.tasks.stir()
         self.ingest.on_peer_change()
         if reducer in self.peers.siblings:
             self._has_peer_changed = True
@@ -280,15 +285,17 @@ class Reducer:
             self.driver.flush_soon()
 
     def _on_recovered(self) -> None:
+        self.tasks.stir()
         self.driver.refused_ids.fence_all()
         self._catch_up.on_recovered()
         self._beat(0, to_everyone=True)
 
     # Periodic work
 
-    async def _tick(self) -> None:
-        self.meter.tick(now := self._now())
-        lag_s, self._ticks = self.meter.stall_s, self._ticks + 1
+    async def _tick(self) -> float:
+        """While all is calm and no report is on its way, it leaves out the ticks between heartbeats."""
+        self.meter.tick(now := self._now(), self._strides * TICK_S)
+        lag_s, self._ticks = self.meter.stall_s, self._ticks + self._strides
         self.replica.set_disk_works(not self.ports.log.problem)
         self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
@@ -315,6 +322,9 @@ class Reducer:
         wait_s = 2 * TICK_S + 4 * self._worst_delay_s()
         self.driver.gaps.tell(self.driver.proposer.overdue(now - wait_s), now, 0, again=is_slow)
         self.driver.flush()
+        can_rest = self.tasks.is_calm and self.ingest.is_idle and self.lobby.is_idle and lag_s < TICK_S / 2
+        self._strides = 1 + (can_rest and self._ticks % 2 == 0 and not self.peers.is_any_sibling_late())
+        return self._strides * TICK_S
 
     def _review_slowness(self, now: float) -> bool:
         """Returns whether every reducer should hear of a change."""
@@ -331,8 +341,10 @@ class Reducer:
         return (slowness.is_slow, slowness.stays_slow) != before
 
     async def _pace(self) -> None:
-        led, inherited = duties(self.replica, peers := self.peers)
-        self.ports.processor.share_with(peers.heartbeats)
+        if not self.tasks.is_calm or self._now() > self._duties_at + SLOW_TICK_S:
+            self._duties, self._duties_at = duties(self.replica, self.peers), self._now()
+            self.ports.processor.share_with(self.peers.heartbeats)
+        led, inherited = self._duties
         self.admission.capacity.cores = self.ports.processor.cores
         usage = self.meter.usage(self.driver.delay_s + self.ingest.delay_s)
         held, votes = self.replica.held_partitions / PARTITIONS, self.replica.earliest_epoch != NEVER

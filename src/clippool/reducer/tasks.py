@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.timing import TICK_S
+from clippool.protocol.timing import CALM_S, TICK_S
 
 MAX_DRIFT_S = TICK_S / 15
 SWEPT_JOBS, SWEEP_REST_S = 500, 2 * TICK_S
@@ -18,6 +18,18 @@ class Tasks:
         self._wall_ns = wall_ns
         self._running: dict[object, asyncio.Task[Any]] = {}
         self.failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._now = asyncio.get_running_loop().time
+        self._calm_from, self._resting = self._now() + CALM_S, dict[asyncio.Future[None], None]()
+
+    @property
+    def is_calm(self) -> bool:
+        return self._now() > self._calm_from
+
+    def stir(self) -> None:
+        """The cluster has changed, or some part of it is in trouble. Work that rests goes on at once."""
+        self._calm_from = self._now() + CALM_S
+        for resting in self._resting:
+            resolve(resting)
 
     def spawn(self, work: Coroutine[Any, Any, Any], name: object = None) -> None:
         """`Unavailable` just ends a task. Any other error fails `self.failed`, which stops the process."""
@@ -30,17 +42,35 @@ class Tasks:
         if name not in self._running:
             self.spawn(work(*args), name)
 
-    def every(self, period_s: float, work: Callable[[], Awaitable[None]]) -> None:
-        """Repeat `work`. Waking is costly, so all periodic work drifts to the same wall-clock ticks."""
+    def every(self, period_s: float, work: Callable[[], Awaitable[float | None]], calm_s: float = 0) -> None:
+        """Repeat `work`, which may return its next period. While the cluster is calm, `calm_s` is the period.
+
+        Waking is costly, so all periodic work drifts to the same wall-clock ticks.
+        """
 
         async def repeat() -> None:
             while True:
+                wait_s = period_s
                 with suppress(Unavailable):
-                    await work()
-                late_s = (self._wall_ns() / 1e9 + TICK_S / 2) % TICK_S - TICK_S / 2
-                await asyncio.sleep(period_s - min(max(late_s, -MAX_DRIFT_S), MAX_DRIFT_S))
+                    wait_s = await work() or period_s
+                if calm_s and self.is_calm:
+                    await self._rest(self._to_tick_s(calm_s))
+                else:
+                    await asyncio.sleep(self._to_tick_s(wait_s))
 
         self.spawn(repeat())
+
+    def _to_tick_s(self, period_s: float) -> float:
+        grid_s = min(period_s, 2 * TICK_S)
+        late_s = (self._wall_ns() / 1e9 + grid_s / 2) % grid_s - grid_s / 2
+        return period_s - min(max(late_s, -MAX_DRIFT_S), MAX_DRIFT_S)
+
+    async def _rest(self, most_s: float) -> None:
+        self._resting[resting := asyncio.get_running_loop().create_future()] = None
+        try:
+            await within(most_s, resting)
+        finally:
+            del self._resting[resting]
 
     def _ended(self, name: object) -> None:
         task = self._running.pop(name)

@@ -11,6 +11,7 @@ import math
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 from clippool.model.cluster import Node, Tls
@@ -54,6 +55,7 @@ def _names_in(transport: asyncio.BaseTransport) -> set[str]:
     return {_canonical(name) for kind, name in listed if kind in ("DNS", "IP Address")}
 
 
+@lru_cache(maxsize=4096)
 def _canonical(name: str) -> str:
     try:
         return str(ipaddress.ip_address(name.strip()))
