@@ -176,7 +176,6 @@ class CatchUp:
         """Called from any thread."""
         self.repair.forget_late_copies()
         self._sweeps_wanted += 1
-        self._tasks.stir()
 
     # Following siblings
 
