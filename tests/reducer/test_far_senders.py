@@ -40,7 +40,7 @@ async def close_beside(world, kind, trip_s, via="n1/0"):
     await team.report(range(8))
 
     def post(reducer):
-        routes = *reports.routes(reducer, "secret"), *packed_routes(reducer)
+        routes = *reports.routes(reducer), *packed_routes(reducer)
         (route,) = (one for one in routes if one.pattern == path)
         return route.handler(Request({}, {}, body, presence=Far(trip_s)))
 

@@ -110,6 +110,8 @@ async def test_draws_and_promises_move_to_wholly_new_replicas(world):
     for name in "n0", "n1", "n2":
         world.change_node(name, draining=True)
     await until(lambda: sorted(leader.holders()) == ["n3/0", "n4/0", "n5/0"] and not world.waiting())
+    await until(lambda: all(slot.settled for one in world.map.placements for slot in one.slots))
+    await until(lambda: all(one.reducer.maps.current == world.map for one in world.processes.values()))
     leader.via = "n3/0"
     assert await leader.write(epoch=3) == [Outcome.FENCED] * 3
     await leader.write(scores([ROLLOUTS - 1]), epoch=4, is_over=True)

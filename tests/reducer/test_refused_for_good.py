@@ -95,7 +95,7 @@ def test_a_batch_of_several_kinds_is_refused_whole_or_not_at_all(monkeypatch):
 
     async def scenario(world):
         await submit(world, "job")
-        answer = await world.call(lambda reducer: reports.routes(reducer, "")[0].handler(request), "n1/0")
+        answer = await world.call(lambda reducer: reports.routes(reducer)[0].handler(request), "n1/0")
         assert not isinstance(answer, Overloaded) and json.loads(answer.body)["saved"] == 1
 
     run(scenario)
