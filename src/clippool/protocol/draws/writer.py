@@ -80,6 +80,7 @@ class Writer:
         self._age_numbers = np.zeros(0, np.intp)  # each is needed until these changes of its job are saved
         self._notes: list[tuple[int, int, Note]] = []  # each with its job's handle and its changes' number
         self._number = self._serial = self._claims = 0
+        self._has_saved = False  # some of what it holds, since it last dropped that
         self._routes: Routes | None = None
 
     def add(self, token: int, key: int, nonce: int, epoch: int, generation: int, metrics: int) -> None:
@@ -103,6 +104,7 @@ class Writer:
 
     def write(self, changes: Changes) -> None:
         """Of jobs that it has."""
+        self._drop_saved()
         handles, heads, self._number = self._handles_of(changes.jobs), self._jobs["head"], changes.number
         rows, metrics = changes.rows.copy(), heads["metrics"].take(handles).astype(np.intp)
         rows["epoch"] = heads["epoch"].take(handles)
@@ -133,6 +135,14 @@ class Writer:
             raise ValueError("changes to a job that was not loaded, or was dropped")
         return handles.take(places)
 
+    def _drop_saved(self) -> None:
+        """Once for all the answers to a batch, since it copies what is left."""
+        if self._has_saved:
+            saved, self._has_saved = self._jobs["saved"].copy(), False
+            self._backlog = self._backlog.only(self._backlog.numbers > saved.take(self._backlog.handles))
+            self._keep_ages(self._age_numbers > saved.take(self._aged))
+            self._notes = [one for one in self._notes if one[1] > saved[one[0]]]
+
     def _keep_ages(self, are_kept: Flags) -> None:
         self._ages, self._aged = self._ages.compress(are_kept), self._aged.compress(are_kept)
         self._age_numbers = self._age_numbers.compress(are_kept)
@@ -152,10 +162,12 @@ class Writer:
 
     def has_unsaved(self) -> bool:
         """If so, call `batch` again soon."""
+        self._drop_saved()
         return bool(len(self._backlog.rows)) or bool(self._are_unsaved().any())
 
     def batch(self, partition_map: PartitionMap, now: float) -> Batch | None:
         """Call until it gives None."""
+        self._drop_saved()
         jobs, backlog = self._jobs, self._backlog
         are_due = self._are_unsaved() & (jobs["due_at"] <= now)
         if not are_due.any():
@@ -247,9 +259,7 @@ class Writer:
         jobs["over_in"][handles.compress(jobs["over_in"].take(handles) <= through)] = NOT_OVER
         latest = handles.compress(jobs["batch"].take(handles) == batch.serial)
         jobs["batch"][latest] = jobs["due_at"][latest] = jobs["failures"][latest] = 0
-        self._backlog = self._backlog.only(self._backlog.numbers > jobs["saved"].take(self._backlog.handles))
-        self._keep_ages(self._age_numbers > jobs["saved"].take(self._aged))
-        self._notes = [one for one in self._notes if one[1] > jobs["saved"][one[0]]]
+        self._has_saved = True
         tokens, through = jobs["token"].take(handles.compress(are_new)), through.compress(are_new)
         return [(tokens.compress(through == number), number) for number in sorted(set(through.tolist()))]
 
