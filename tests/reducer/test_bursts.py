@@ -48,6 +48,7 @@ async def sealed_jobs(world, monkeypatch):
 def test_a_resend_to_sealed_jobs_is_seldom_judged_and_is_saved_once_they_close(monkeypatch):
     async def scenario(world):
         jobs, is_held = await sealed_jobs(world, monkeypatch)
+        await asyncio.sleep(resends.MAX_HELD_S)  # one replica may be holding the first send
         judged, resending = spy_on(monkeypatch, Judge, "verdicts"), asyncio.ensure_future(send(world, jobs))
         await asyncio.sleep(1.5 * resends.MAX_HELD_S)
         assert len(judged) == 3 and not resending.done()

@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from clippool.dispatch.cells import Cells
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
 from clippool.model.stop import Goal
@@ -29,6 +30,11 @@ KEY, ROLLOUTS = key_of("job"), 1000
 @pytest.fixture(autouse=True)
 def small_slices(monkeypatch):
     monkeypatch.setattr(values, "SLICE_BYTES", 8000)
+
+
+@pytest.fixture(autouse=True)
+def no_other_leader(monkeypatch):
+    monkeypatch.setattr(Cells, "on_job", lambda *_: None)
 
 
 class Leader(test_single_rollouts.Team):

@@ -11,7 +11,6 @@ from clippool.model.submission import Submission
 from clippool.protocol.admission.pacing import TOO_FAST
 from clippool.protocol.placement.slowness import FORGOTTEN_S, Slowness
 from tests.reducer.staging import finish, report, run, submit, until
-from tests.reducer.test_cut_links import TASKS, ask
 
 
 def slow_down(world, name, turn_s, is_own_work=False):
@@ -124,6 +123,15 @@ def test_a_reducer_that_is_starved_again_gives_up_its_schedulers_again_and_for_l
     moves = [now for now in range(1, 3600) if has_them[now] < has_them[now - 1]]
     assert len(moves) > 2
     assert sum(has_them) < 36 and all(later - one > 600 for one, later in pairwise(moves[1:]))
+
+
+TASKS = [f"t:f{number}" for number in range(12)]
+
+
+async def ask(world, node, task):
+    """How many workers the task's leader says that its job has, or None if it does not answer."""
+    spec = Spec(1, 600, task=task)
+    return (await world.call(lambda one: one.cells.fleet(task[2:], spec, None), f"{node}/0")).workers
 
 
 def test_a_reducer_that_stays_slow_gives_up_its_schedulers():
