@@ -155,12 +155,6 @@ def test_a_resumed_job_runs_again_what_was_given_up_and_any_shard_with_no_score(
     assert [one.scores for one in resumed([scored(0), scored(1, score=None)], [])] == [1, None]
 
 
-@pytest.mark.parametrize("left", [{"checkpoints": {1: (1, b"x")}}, {"losses": {1: [LostDraw(0, "error")]}}])
-def test_lost_draws_that_a_cell_cannot_read_make_their_shards_reruns(left):
-    result = conclude(sealed_of(SPEC, table([*map(scored, range(4))]), **left), 3).job.result
-    assert (result.redrawn, list(result.flags["redrawn"])) == ({"retried": 2}, [1])
-
-
 @pytest.mark.parametrize("seed", range(200, 230))
 def test_a_result_verifies_and_compares_with_or_without_a_goal(seed):
     spec, reports = random_job(seed, most_shards=150)

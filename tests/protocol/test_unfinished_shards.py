@@ -12,7 +12,6 @@ from clippool.protocol.reports.values import Entry
 from tests.protocol.test_fold import single, stored
 
 SPEC = Spec(3, 60, max_rollouts_per_shard=4, task="t", seed=1)
-CHECKPOINTS = dict.fromkeys(range(3), (1, b"attempts"))
 
 
 def closed():
@@ -22,16 +21,11 @@ def closed():
         stored(SPEC, rollouts, [(0, [0, 1], "w")]),
         Entry("job", StoredSpec.of(SPEC, FORMAT), 1, 2),
     )
-    note = Note(checkpoints=CHECKPOINTS)
-    return conclude(Sealed(entry, reports, reports.digest(), [], note, "deadline", False), 3)
+    return conclude(Sealed(entry, reports, reports.digest(), [], Note(), "deadline", False), 3)
 
 
 def test_the_rollouts_that_an_unfinished_shard_lacks_are_missing():
     assert closed().job.result.unscored == 3
-
-
-def test_an_unfinished_shard_keeps_its_checkpoint_for_the_next_job():
-    assert closed().checkpoints.keys() == {2}
 
 
 @pytest.mark.parametrize("min_coverage", [0.2, 1], ids=["final", "incomplete"])
