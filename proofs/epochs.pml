@@ -8,7 +8,7 @@
  * COPIES lets replicas pass rows on whatever they have promised, as anti-entropy does. WIPE empties a disk,
  * which recovers from the other two. REDO voids every draw so far. AGES gives draw 0 an old age before
  * draw 1's score and a new one with it, and lets a replica restart, which forgets both.
- * No write is overtaken by a copy of a later score here, which would leave an old age believed.
+ * The write with the old age may reach replica 1 late, after a copy of that score.
  * `sessions.pml` shows that a denied draw never starts.
  */
 
@@ -48,6 +48,7 @@ byte view[2 * LEADERS], took[2 * LEADERS], asked[LEADERS]; /* `took` and `asked`
 byte read_in, aged; /* a bit for each leader */
 byte sent, began, denied, acked; /* a bit for each draw */
 bit generation, is_wiped;
+bit is_delayed, predates_copy; /* of a write to replica 1, which echoes no answer from after that copy */
 hidden byte started_draw_is_listed, acknowledged_score_is_kept, ended_job_is_complete, ages_follow_scores;
 hidden byte believed_age_is_current;
 
@@ -96,6 +97,7 @@ inline write(i) {
         promised[i] = MAX(promised[i], e);
 #ifdef AGES
         /* A score brings the new age. If it is only written back, it makes the replica forget the old one. */
+        is_delayed = is_delayed && i != 1; /* a link keeps its order */
         if
         :: STAGE(V(1)) == SCORED -> FORGET_OLD_AGE(i)
         :: STAGE(V(1)) != SCORED && !HAS_SCORE(i) -> SET(has_old_age, i)
@@ -147,6 +149,9 @@ end:
     :: act(0) :: act(1)
 #ifdef AGES
     :: d_step { STAGE(V(1)) == SCORED -> SET(aged, e) }
+#if defined(COPIES) && LEADERS == 1
+    :: d_step { STAGE(V(1)) != SCORED -> is_delayed = 1 }
+#endif
 #ifdef BUG_AGES_GO_ALONE
     :: d_step { HAS(aged, e) -> SET(remembers, 0) }
 #endif
@@ -155,6 +160,9 @@ end:
 }
 
 inline copy(from, to) {
+#ifndef BUG_LATE_WRITE_BRINGS_AGES
+    predates_copy = predates_copy | (is_delayed && to == 1 && HAS_SCORE(from));
+#endif
 #ifndef BUG_COPY_KEEPS_AGES
     if :: HAS_SCORE(from) -> FORGET_OLD_AGE(to) :: else fi;
 #endif
@@ -215,6 +223,7 @@ end:
 #endif
 #ifdef AGES
     :: d_step { remembers = remembers & 6; FORGET_OLD_AGE(0) }
+    :: d_step { is_delayed && !predates_copy -> SET(has_old_age, 1) }
 #endif
 #ifdef REDO
     :: d_step { !generation -> generation = 1; knows = 3 }

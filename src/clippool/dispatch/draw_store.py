@@ -34,6 +34,7 @@ class DrawStore:
         self._claims, self._writer, self._loop = Claims(reducer), Writer(), asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._is_closed = False
+        self._answered_at: dict[str, tuple[int, float]] = {}  # by replica, as in `Written`
 
     async def load(self, entry: Entry) -> Loaded:
         """Fence the job, and read it. Raises `Unavailable`, or `Conflict` if it is no longer open."""
@@ -58,7 +59,9 @@ class DrawStore:
         while not self._is_closed and (batch := self._writer.batch(self._maps.current, self._now())):
             # Its own replica works at once, so the others' writes leave first.
             for name in sorted(batch.writes, key=self._peers.name.__eq__):
-                self._peers.ask(name, batch.writes.pop(name), partial(self._hear_soon, batch, name))
+                write = batch.writes.pop(name)
+                write.after = self._answered_at.get(name, write.after)
+                self._peers.ask(name, write, partial(self._hear_soon, batch, name))
         if self._timer:
             self._timer.cancel()
         is_owed = not self._is_closed and self._writer.has_unsaved()
@@ -70,7 +73,9 @@ class DrawStore:
     def _on_answer(self, batch: Batch, reducer: str, answer: object) -> None:
         if self._is_closed:
             return
-        outcomes = answer.outcomes if isinstance(answer, Written) else None
+        outcomes = None
+        if isinstance(answer, Written):
+            outcomes, self._answered_at[reducer] = answer.outcomes, answer.at
         news = self._writer.on_written(batch, reducer, outcomes, self._now())
         for token, outcome in news.lost:
             self._on_lost(token, outcome)

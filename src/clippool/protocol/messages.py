@@ -111,12 +111,14 @@ class Write(Message, tag=140):
     ages: bytes  # as AGE. The greatest holds, but NaN makes a replica forget its own if any row is new to it
     runners: dict[int, bytes]  # each `packed`, since a replica has to read only those that are new to it
     notes: dict[int, list[Note]] = {}  # by key. Each is taken with its job's part
+    after: tuple[int, float] = (0, 0.0)  # the `at` of the last answer that its sender had from this replica
 
 
 class Written(Message, tag=141):
     """Sent once the rows are synced."""
 
     outcomes: bytes  # an `Outcome` for each head
+    at: tuple[int, float] = (0, 0.0)  # its sender's run, and the time by that run's clock
 
 
 class Claim(Message, tag=142):

@@ -3,11 +3,13 @@
 Python runs only for a job that has something new: its first rows, its end, more memory, or a refusal.
 """
 
+import math
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.draws import AGE, DRAW
@@ -94,6 +96,7 @@ def take_write(replica: Replica, write: Write, now: float) -> Written:
         admitted.append(found)
     if are_missing.any():
         _judge_missing(replica, heads, are_missing, write.version, outcomes)
+    write = _without_older_ages(write, heads, admitted, replica.run_id)
     for key in _place(state, write, admitted, outcomes, now):
         replica.out.changed[key] = state.jobs[key]
     if write.notes:
@@ -101,7 +104,23 @@ def take_write(replica: Replica, write: Write, now: float) -> Written:
     are_logged = (outcomes == int(Outcome.TAKEN)) & (has_news | (heads["rows"] > 0))
     if are_logged.any():
         replica.out.records.append(_for_the_log(write, heads, are_logged))
-    return Written(outcomes.tobytes())
+    return Written(outcomes.tobytes(), (replica.run_id, now))
+
+
+def _without_older_ages(write: Write, heads: Heads, admitted: list[Found], run_id: int) -> Write:
+    """Those of a job that may have copied later scores since the write was made. See `draws.ages`."""
+    made_after, are_older = (
+        write.after[1] if write.after[0] == run_id else -math.inf,
+        np.zeros(len(heads), bool),
+    )
+    for found in admitted if write.ages else ():
+        copied_at = found.tables.draw_gates.copied_at.take(found.gates["handle"])
+        are_older[found.places] = (copied_at != 0) & (copied_at >= made_after)
+    if not are_older.any():
+        return write
+    ages = np.frombuffer(write.ages, AGE).copy()
+    ages["seconds"][are_older.repeat(heads["ages"])] = np.nan
+    return replace(write, ages=ages.tobytes())
 
 
 def replay_write(state: State, write: Write, now: float) -> None:

@@ -3,7 +3,8 @@
 A draw's age says that it had not ended when its worker's scores were last heard. The draws that end first are
 the quick ones, so an old age beside a newer score of the same worker would bias the estimate. So a replica's
 ages of a runner count only if it has all of that runner's scores, and each of those came with ages. A replica
-that gets a score in any other way forgets them, until that runner is heard again.
+that gets a score in any other way forgets them, until that runner is heard again. A write that may be
+older than such a copy does not bring them back, so each write names the last answer that it follows.
 """
 
 import numpy as np
