@@ -4,8 +4,9 @@ from contextlib import closing
 
 import pytest
 
-from tests.plain_http import Api, new_id
+from tests.plain_http import new_id
 from tests.promises.test_teams import make_token
+from tests.worker.by_hand import orders_for
 from tests.worker.crew import TIMEOUT_S, Crew
 from tests.worker.test_teams import workers_of
 
@@ -52,7 +53,6 @@ def test_a_ban_keeps_out_no_other_worker_of_a_fleet_that_shares_a_token(crew, to
 def test_a_banned_worker_that_starts_first_does_not_claim_its_fleets_new_token(cluster, crew, token):
     banned, sound = new_id(), new_id()
     crew.client.ban(banned)
-    call = {"worker": {"name": banned, "task": crew.task, "zone": "z"}, "wants": 1}
-    assert Api(cluster)("POST", "/v1/work/tell", call, token).json == []
+    assert orders_for(cluster, token, banned, crew.task) == []
     crew.hire(sound, CLIPPOOL_TOKEN=token)
     assert workers_of(crew.submit(3)) == {sound}

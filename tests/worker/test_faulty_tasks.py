@@ -107,7 +107,7 @@ def test_only_workers_of_a_jobs_task_version_run_it(crew):
     crew.hire("none")
     crew.hire("old", options=["--task-version", "1"])
     crew.hire("new", options=["--task-version", "2"])
-    crew.wait_until_all_work()
+    wait_for(lambda: sum(one.task == crew.task for one in crew.client.workers().workers) == 3)
     assert {report.worker for report in crew.exact_reports(crew.submit(12, task_version="2"))} == {"new"}
     assert crew.submit(1, task_version="3").status().progress.workers == 0
 
@@ -179,7 +179,8 @@ def test_a_banned_worker_gets_no_shard_until_it_is_cleared(crew, cluster):
 
 
 def test_a_worker_imports_none_of_the_servers_dependencies():
-    code = "import sys, clippool.cli, clippool.worker.process, clippool.worker.slot_main; print(*sys.modules)"
+    code = "import sys, clippool.cli, clippool.worker.process, clippool.worker.seated.child.main"
+    code += "; print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout
     heavy = {"aetcd", "aiohttp", "cryptography", "grpc", "numpy", "psutil", "pyeclib", "uvloop"}
     assert heavy.isdisjoint(loaded.split())

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import select
 import signal
 from contextlib import closing, contextmanager
 from unittest.mock import patch
@@ -57,3 +58,12 @@ def test_a_witness_tells_of_each_signal_once_and_is_replaced_if_it_is_killed():
         for number in signal.SIGTERM, signal.SIGKILL, signal.SIGTERM, signal.SIGINT:
             os.kill(witness._pid, number)
             assert witness.take() == (number != signal.SIGKILL) and not witness.take()
+
+
+@pytest.mark.integration
+def test_a_witness_ends_quietly_if_its_worker_dies_with_an_answer_unread(capfd):
+    witness = Witness()
+    witness._socket.send(b"?")
+    select.select([witness._socket], [], [])
+    witness._socket.close()
+    assert os.waitpid(witness._pid, 0)[1] == 0 and not capfd.readouterr().err

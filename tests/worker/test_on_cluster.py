@@ -1,4 +1,3 @@
-import json
 import signal
 import subprocess
 import sys
@@ -6,14 +5,11 @@ import time
 from collections import Counter
 from contextlib import closing
 
-import msgspec
 import psutil
 import pytest
 
 import clippool
-from clippool.coding.messages import split
 from clippool.node.local import LocalCluster
-from clippool.wire.work import Fragment, News, Record, Tell, WorkerInfo, encode
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
 pytestmark = pytest.mark.integration
@@ -89,55 +85,6 @@ def test_a_worker_that_was_cut_off_hands_in_what_it_computed_meanwhile(crew, clu
         wait_for(lambda: job.status().progress.failures)
         wire.is_cut = False
         assert crew.exact_reports(job)[0].attempt == 0
-
-
-def call(crew, verb, body):
-    answer = crew.client.call("POST", f"/v1/work/{verb}", body if isinstance(body, bytes) else encode(body))
-    return answer.status, json.loads(answer.body)
-
-
-def test_lying_fragments_never_count_and_a_decoded_lie_is_clipped(crew):
-    job = crew.submit(12, redundancy="parity:2+2")
-    owner, mate = WorkerInfo("owner", crew.task, "z", slots=12), WorkerInfo("mate", crew.task, "z")
-    given = [wait_for(lambda: call(crew, "take", {"worker": owner})[1]) for _ in range(12)]
-    records = {one["shard"]: (0.5 + one["shard"] / 100, 50.0, 5.0) for one in given} | {3: (900.0, 1e9, 5.0)}
-
-    def told(one, *values):
-        return msgspec.msgpack.encode(
-            News(job.id, one["shard"], 0, one["ticket"], "finished", record=Record(*values))
-        )
-
-    for one in given:
-        pieces = split(one["ticket"], 0, told(one, *records[one["shard"]]), 2, 2)
-        forged = split("0" * 24, 0, told(one, 0.0, 1.0, 5.0), 2, 2)
-        corrupt = pieces[0][:3] + bytes([pieces[0][3] ^ 1]) + pieces[0][4:]
-        fragments = [
-            Fragment(job.id, one["shard"], 0, "owner", p) for p in (*forged, corrupt, *pieces[2:] * 2)
-        ]
-        assert call(crew, "tell", Tell(mate, fragments=fragments)) == (200, [])
-    result = job.result(TIMEOUT_S)
-    assert {one.shard: (one.estimate, one.precision, one.n) for one in job.reports()} == records
-    assert 3 in result.flags["downweighted"]
-    assert 0.5 < result.estimate < 0.62
-
-
-def test_bad_calls_name_their_cause(crew):
-    job, worker = crew.submit(1), WorkerInfo("w", crew.task, "z")
-    given = wait_for(lambda: call(crew, "take", {"worker": worker})[1])
-    news = {key: given[key] for key in ("job", "shard", "attempt", "ticket")} | {"state": "finished"}
-    record = {"record": {"estimate": 1, "precision": None, "n": 5}}
-    for verb, body, status, words in [
-        ("take", b"{", 400, "JSON"),
-        ("take", {"worker": {"name": "w", "task": "t", "zone": "z", "slots": 0}}, 422, "slots"),
-        ("tell", {"worker": worker, "news": [news]}, 422, "record"),
-        ("tell", {"worker": WorkerInfo("other", crew.task, "z"), "news": [news | record]}, 403, "ticket"),
-    ]:
-        answer = call(crew, verb, body)
-        assert answer[0] == status
-        assert words in answer[1]["detail"]
-    assert job.status().progress.coverage == 0
-    assert call(crew, "tell", {"worker": worker, "news": [news | record]}) == (200, [])
-    assert job.result(TIMEOUT_S).estimate == 1
 
 
 def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew):

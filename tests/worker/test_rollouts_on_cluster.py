@@ -7,6 +7,7 @@ from contextlib import closing
 import psutil
 import pytest
 
+from clippool.cell.silence import LEASE_S
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
 pytestmark = pytest.mark.integration
@@ -78,6 +79,29 @@ def test_a_worker_killed_in_its_grace_time_loses_one_draw_as_preempted(crew, tmp
     assert job.reports()[0].estimate == pytest.approx(sum(scores_of(crew, "aabbb")) / 5)
     assert Counter(index for _, index, _ in crew.attempts()) == {0: 1, 1: 1, 2: 2, 3: 1, 4: 1}
     wait_for((tmp_path / "tidied").exists)
+
+
+def test_a_worker_that_drains_is_listed_until_its_last_rollout_has_ended(crew, tmp_path):
+    def is_listed():
+        return any(one.live and one.task == crew.task for one in crew.client.workers().workers)
+
+    crew.hire("a")
+    job = crew.submit(1, {"at": 0, "gate": str(tmp_path / "go")}, rollouts_per_shard=1)
+    wait_for(crew.attempts)
+    crew.workers["a"].terminate()
+    until = time.monotonic() + 1.2 * LEASE_S
+    assert wait_for(lambda: not is_listed() or time.monotonic() > until) and is_listed()
+    (tmp_path / "go").touch()
+    assert not job.result(TIMEOUT_S).redrawn
+    wait_for(lambda: not is_listed())
+
+
+def test_a_rollout_that_asks_to_be_run_later_has_not_run(crew, tmp_path):
+    asks = "    if rollout.attempt < 3:\n        raise clippool.RetryLater(0)\n    return score"
+    (tmp_path / f"{crew.module}.py").write_text(SOURCE.replace("    return score", asks))
+    crew.hire("a", options=["--concurrency", "8"])
+    result = crew.submit(2, redundancy="none").result(TIMEOUT_S)
+    assert (result.rollouts, result.rollouts_run, result.redrawn) == (10, 10, {})
 
 
 def test_a_blocked_loop_does_not_make_the_worker_seem_dead(crew):

@@ -1,15 +1,13 @@
-"""A worker under a low limit of open files, behind a proxy that loses its route, and through a failover."""
+"""A worker under a low limit of open files, and behind a proxy that has lost its route."""
 
 import asyncio
 import os
 from contextlib import closing
 
 import pytest
-from clippool.scheduler.jobs.outbox import JobOutbox
 
 from clippool.client.transport.address import Access
 from clippool.client.transport.plain import PlainHttp
-from clippool.model.note import Note
 from clippool.wire.stream import Call
 from tests.worker.crew import REPOSITORY, Crew, wait_for
 
@@ -50,10 +48,3 @@ def test_a_proxys_own_404_is_an_outage(kind, status):
                 return (await answers.get()).status
 
     assert asyncio.run(main()) == status
-
-
-def test_every_workers_code_is_noted_since_the_next_scheduler_may_see_another():
-    outbox = JobOutbox()
-    for worker in "aba":
-        outbox.note_code("old", worker)
-    assert outbox.next_step(0) == Note(task_code={"old": ["a", "b"]})

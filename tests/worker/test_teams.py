@@ -5,8 +5,9 @@ from contextlib import closing
 import pytest
 
 import clippool
-from tests.plain_http import Api, new_id
+from tests.plain_http import new_id
 from tests.promises.test_teams import make_token
+from tests.worker.by_hand import orders_for
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 
 pytestmark = pytest.mark.integration
@@ -34,9 +35,7 @@ def test_a_teams_workers_are_dealt_only_its_own_jobs_and_those_with_no_owner(clu
         theirs = reds.submit(new_id(), **spec)
         crew.hire("blue", CLIPPOOL_TOKEN=tokens[blue])
         assert workers_of(blues.submit(new_id(), **spec)) == workers_of(crew.submit(20)) == {"blue"}
-        posing = {"worker": {"name": "posing", "task": crew.task, "zone": "z", "team": red}}
-        assert Api(cluster)("POST", "/v1/work/take", posing, tokens[blue]).json is None
-        assert Api(cluster)("POST", "/v1/work/tell", posing | {"wants": 1}, tokens[blue]).json == []
+        assert orders_for(cluster, tokens[blue], "posing", crew.task, team=red) == []
         wait_for(lambda: theirs.status().progress.workers == 0)
         assert not theirs.status().progress.counted
         crew.hire("shared", CLIPPOOL_TOKEN=make_token(cluster, new_id(), "--roles", "report"))

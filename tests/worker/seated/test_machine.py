@@ -172,3 +172,66 @@ def test_ends_that_fill_several_frames_all_arrive():
     world.loss = 0
     world.run(2)
     assert {(row.outcome, row.trace) for row in rows} == {("FAILED ERROR", "é" * 4096)}
+
+
+def test_an_end_is_kept_until_its_receipt_and_told_again_to_a_new_leader():
+    world = World(scoring(lambda: 2.0), keeps_ends=True)
+    [row] = world.leader.add()
+    world.run(100)
+    row.kind, row.age_s, world.leader.keeps_ends = None, 0, False
+    world.leader.id += 1
+    world.run(1)
+    assert (row.outcome, round(row.seconds, 3), len(world.worker.begun)) == ("SCORED", 2, 1)
+    world.leader.id += 1
+    world.run(1)
+    assert not world.leader.hello.held
+
+
+def test_an_answer_that_comes_twice_starts_nothing_twice():
+    world = World(scoring(lambda: 1.0))
+    world.run(1)
+    [row] = world.leader.add()
+    world.run(0.015)  # until no answer is on its way
+    while world._mail:
+        world.run(0.005)
+    for answer in [world.leader.answer()] * 2:
+        world.machine.answered(TASK, answer, world.now)
+    world.run(3)
+    assert (row.outcome, len(world.worker.begun)) == ("SCORED", 1)
+
+
+def test_thousands_of_slots_fill_and_report_in_a_few_frames():
+    world = World(scoring(lambda: 2.0), concurrency=3000, seats=3000, beat_s=1)
+    rows = world.leader.add(3000)
+    world.run(3.1)
+    assert {row.outcome for row in rows} == {"SCORED"} and len(world.sent) < 10
+
+
+def test_a_worker_with_notice_says_so_at_once_and_waits_out_any_outage_for_its_score():
+    world = World(scoring(lambda: 2.0), concurrency=1, beat_s=1)
+    first, second = world.leader.add(2)
+    world.run(1.5)
+    world.machine.drain(world.now)
+    world.run(0.05)
+    assert (world.leader.slots, first.outcome, second.outcome) == (0, None, "DENIED")
+    world.loss = 1
+    world.run(1000)
+    assert not world.machine.has_left
+    world.loss = 0
+    world.run(10)
+    assert world.machine.has_left and (first.outcome, len(world.worker.begun)) == ("SCORED", 1)
+
+
+def test_a_draw_is_handed_back_as_preempted_only_once_it_has_stopped(monkeypatch):
+    world = World(scoring(lambda: 100.0))
+    [row] = world.leader.add()
+    world.run(2.5)
+    obey, held = world.worker._obey, []
+    monkeypatch.setattr(world.worker, "_obey", lambda instruction, now: held.append(instruction))
+    world.machine.abandon(world.now)
+    world.run(4)
+    assert row.outcome is None
+    for instruction in held:
+        obey(instruction, world.now)
+    world.run(0.1)
+    assert row.outcome == "LOST PREEMPTED"
