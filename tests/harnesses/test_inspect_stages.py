@@ -2,6 +2,7 @@
 
 import asyncio
 import importlib
+import json
 import math
 import os
 import runpy
@@ -28,7 +29,8 @@ from clippool.model.stages import Stages
 from tests.harnesses.agent import MODEL, noted, options
 from tests.harnesses.test_inspect_options import task_with
 from tests.harnesses.test_inspect_workers import first_rollout
-from tests.worker.crew import wait_for
+from tests.worker.crew import REPOSITORY, wait_for
+from tests.worker.seated.rig import rig_of
 
 pytestmark = pytest.mark.integration
 
@@ -200,6 +202,55 @@ def test_under_a_reducer_only_the_epoch_that_raised_gets_the_declared_score(
 def test_a_metric_with_no_declared_score_is_not_reduced_from_fewer_epochs(form, on_error, expected):
     make = scripted("max", {"pass": "C", "cost": 2}, CRASH)
     assert outcome_of(form, make, on_error, metrics=["pass", "cost"]) == expected
+
+
+def later_epoch_fails(form, is_wrapped):
+    """A worker's task. Its first epoch passes, and its second sleeps as a file says, or raises."""
+
+    async def act(state):
+        if state.epoch == 2:
+            await asyncio.sleep(float(Path("second_epoch").read_text()))
+
+    async def grade(state):
+        return "C"
+
+    make = partial(task_with, act, grade, samples=1, epochs=Epochs(2, "max"))
+    run = getattr(clippool.inspect, form)(make, **options())
+    Path("params.json").write_text(json.dumps(run.spec(MODEL)["params"]))
+
+    @clippool.rollout
+    async def wrapper(rollout):
+        return await run(rollout)
+
+    return wrapper if is_wrapped else run
+
+
+@pytest.mark.parametrize(
+    ("form", "is_wrapped", "second_epoch", "expected"),
+    [
+        ("RolloutFunction", False, "3600", ("SCORED", (1,))),
+        ("ShardFunction", False, "3600", ("SCORED", (1,))),
+        ("RolloutFunction", True, "3600", ("LOST TIMEOUT", ())),
+        ("RolloutFunction", True, "raises", ("SCORED", (1,))),
+    ],
+)
+def test_a_later_epochs_failure_does_not_replace_a_pass_that_max_would_keep(
+    form, is_wrapped, second_epoch, expected, tmp_path, monkeypatch
+):
+    async def scenario():
+        source = f"from {__name__} import later_epoch_fails\nrun = later_epoch_fails({form!r}, {is_wrapped})"
+        declared = {"metrics": ("grader",), "on_error": {"grader": 0}, "on_timeout": {"grader": 0}}
+        async with rig_of(source, 1) as rig:
+            await rig.until(lambda: rig.leader.hello)
+            params, rows = json.loads(Path("params.json").read_text()), []
+            while not rows or rows[0].outcome in ("HANDED_BACK", "DENIED"):  # while it loads its model
+                await rig.ended(rows := rig.add(1, params, timeout_s=LIMIT_S, **declared))
+        return rows[0].outcome, rows[0].scores
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY))
+    Path("second_epoch").write_text(second_epoch)
+    assert asyncio.run(scenario()) == expected
 
 
 def run_a_new_file():

@@ -1,25 +1,14 @@
 """Open bugs of workers and of the connectors to harnesses."""
 
-import asyncio
 import json
-import os
-import signal
-import subprocess
 
 import pytest
-from inspect_ai import Epochs
 
-import clippool.inspect
-from clippool.model.preparing import is_of_set_up
-from tests.harnesses.agent import options
 from tests.harnesses.conftest import start  # noqa: F401
-from tests.harnesses.test_inspect_options import task_with
-from tests.harnesses.test_inspect_workers import first_rollout
 from tests.harnesses.test_lm_eval import TASK, offline  # noqa: F401
 from tests.known_issues.test_bounds import known
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
-from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
 
 pytestmark = pytest.mark.slow
 
@@ -51,38 +40,3 @@ async def test_fewer_epochs_make_a_small_cluster_smaller(world):
     await new.send(pairs(range(10), [0, 1]))
     await new.call("cancel")
     assert (await new.result()).unscored == 20
-
-
-@known("a function that wraps Inspect's passes it no declared score, so that is for all of the epochs")
-@pytest.mark.integration
-def test_an_error_in_a_later_epoch_does_not_replace_a_pass_that_max_would_keep(tmp_path, monkeypatch):
-    async def act(state):
-        if state.epoch == 2:
-            raise ValueError
-
-    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
-    monkeypatch.setenv("AGENT_FOLDER", str(tmp_path))
-    run = clippool.inspect.RolloutFunction(lambda: task_with(act, epochs=Epochs(2, "max")), **options())
-    earns_declared_score = False
-    try:
-        asyncio.run(run(first_rollout(run)))
-    except RuntimeError as error:
-        earns_declared_score = not is_of_set_up(error)
-    assert not earns_declared_score
-
-
-@clippool.rollout
-def loses_its_subprocess(rollout):
-    with subprocess.Popen(["sleep", "60"]) as child:
-        os.kill(child.pid, signal.SIGTERM)
-    raise subprocess.CalledProcessError(child.returncode, child.args)
-
-
-@known("until the worker's own signal comes, nothing shows that the machine is going")
-@pytest.mark.integration
-def test_a_sigterm_that_reaches_a_subprocess_first_earns_no_declared_score():
-    async def signalled(slot, run):
-        outcome = await slot.outcome(id := await slot.start(None))
-        assert outcome.cause != "error" or slot.heard[id][-1].is_between
-
-    with_slot(f"{__name__}:loses_its_subprocess", signalled)

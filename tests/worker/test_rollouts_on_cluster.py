@@ -70,13 +70,15 @@ def test_a_worker_killed_in_its_grace_time_loses_one_draw_as_preempted(crew, tmp
     crew.hire("a")
     job = crew.submit(1, {"at": 2, "gate": str(tmp_path / "never")}, value_range=(0, 1))
     wait_for(lambda: (0, 2, "a") in crew.attempts())
+    done = {index for _, index, _ in crew.attempts()} - {2}
     crew.workers["a"].terminate()
     crew.hire("b")
-    wait_for(lambda: (0, 4, "b") in crew.attempts())
+    wait_for(lambda: len({index for _, index, _ in crew.attempts()}) == 5 and len(job.rollouts()) == 4)
     crew.workers["a"].kill()
     result = job.result(TIMEOUT_S)
     assert result.redrawn == {"preempted": 1}
-    assert job.reports()[0].estimate == pytest.approx(sum(scores_of(crew, "aabbb")) / 5)
+    workers = ["a" if index in done else "b" for index in range(5)]
+    assert job.reports()[0].estimate == pytest.approx(sum(scores_of(crew, workers)) / 5)
     assert Counter(index for _, index, _ in crew.attempts()) == {0: 1, 1: 1, 2: 2, 3: 1, 4: 1}
     wait_for((tmp_path / "tidied").exists)
 
@@ -152,14 +154,14 @@ def test_a_sigterm_to_the_tasks_process_too_is_a_preemption(crew, tmp_path, opti
 
 
 NATIVE = """
-import ctypes, signal, subprocess
+import ctypes, os, signal, subprocess
 import clippool
 
 @clippool.rollout
 def run(rollout):
     libc = ctypes.CDLL(None)
     libc.signal(signal.SIGTERM, libc.getpid)
-    return bool(rollout.attempt) or subprocess.run(": > began; exec sleep 600", shell=True).returncode == 0
+    return os.path.exists("began") or subprocess.run(": > began; exec sleep 600", shell=True).returncode == 0
 """
 
 

@@ -28,7 +28,7 @@ from clippool.model.stages import Stages
 MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of each epoch in memory
 UNLIMITED = 4096  # the worker decides how much runs at once
 
-OnScores = Callable[[list[Epoch], str], None]  # all of a rollout's epochs, and the address of their log
+OnScores = Callable[[list[Epoch], str], None]  # a rollout's epochs so far, and the address of their log
 
 
 @dataclass(eq=False)
@@ -167,6 +167,7 @@ class _Feed(SampleSource):
         if request.is_done or self._context is None:
             request.ended.set()
         else:  # even if it is stopped, so that the log shows it as cut short
+            request.on_scores(request.results, self._uri)
             self._context.run(request.enqueue_next)
 
     async def sample_abandoned(self, sample: Sample, epoch: int) -> None:
@@ -228,7 +229,7 @@ class Feeder(TaskSource):
     ) -> AsyncIterator[tuple[list[Epoch], str]]:
         """The outcomes, and the address of their log. `make_task` gives the job's task, with no samples.
 
-        `on_scores` hears of them earlier, as soon as the last epoch is past its scorers.
+        `on_scores` hears of them earlier, after each epoch, and as soon as the last is past its scorers.
         """
         stamp = {"job": one.job, "shard": one.shard, "rollout": one.index, "attempt": one.attempt}
         stamped = sample.model_copy(update={"metadata": (sample.metadata or {}) | {STAMP: stamp}})

@@ -32,7 +32,7 @@ from clippool.model.limits import MAX_REST_S
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
 from clippool.model.shard import Rollout, Shard, rollout
-from clippool.model.stages import UNHEARD, Stages, TellsStages
+from clippool.model.stages import UNHEARD, Stages, TellsStages, of_caller
 
 BUSY_RETRY_S = 5
 UNUSED_S = 5  # a model that has run nothing for this long goes when another is loaded
@@ -208,6 +208,7 @@ class _Rollouts(_Suite):
 
     @rollout
     async def run(self, one: Rollout, stages: Stages = UNHEARD) -> Scores:
+        stages = of_caller() if stages is UNHEARD else stages
         if (other := _Rollouts._current) and other is not self and other._is_busy:
             other._wait_for_load(one)
             raise RetryLater(BUSY_RETRY_S)
@@ -294,7 +295,9 @@ class _Rollouts(_Suite):
                 stages.note_scores(_scores_of(plan, epochs, stages))
 
         def note_early(epochs: list[Epoch], uri: str) -> None:
-            if plan.has_headline(epochs[-1]):  # or else its outcome depends on whose error that was
+            if len(epochs) < len(runs):
+                _note_if_timed_out(plan, epochs, len(runs), stages)
+            elif plan.has_headline(epochs[-1]):  # or else its outcome depends on whose error that was
                 note_scores(epochs, uri)
 
         make_task = partial(self.task_of, one.params)
@@ -315,6 +318,14 @@ def _scores_of(plan: Plan, epochs: list[Epoch], stages: Stages) -> Scores:
             return scores
         raise_for([*filter(plan.has_failed, epochs)], first_error(epochs) or "the sample has no score")
     return scores
+
+
+def _note_if_timed_out(plan: Plan, ended: list[Epoch], count: int, stages: Stages) -> None:
+    """Only the epochs that have yet to end would get the declared score."""
+    if stages.on_timeout:
+        rest = [Epoch({}, "it timed out", 0, 0)] * (count - len(ended))
+        with suppress(Exception):  # it is raised once all have ended
+            stages.note_scores_so_far(plan.scores_with(stages.on_timeout, [*ended, *rest]))
 
 
 def _check_runs_singly(maker: Maker, plan: Plan) -> None:
@@ -354,15 +365,21 @@ class ShardFunction(_Suite, TellsStages):
         return super().spec(model, **keywords)
 
     def __call__(self, shard: Shard, stages: Stages = UNHEARD) -> list[Score]:
+        stages = of_caller() if stages is UNHEARD else stages
         stages.note_set_up()
         plan, ended = self.plan_of(shard.params), dict[Run, Epoch]()
 
         async def admit(run: Run, active: ActiveSample) -> Stamp:
             return stamp
 
+        def note_end(run: Run, epoch: Epoch) -> None:
+            ended[run] = epoch
+            if plan.size(shard.index) == 1 and not plan.is_uneven:
+                _note_if_timed_out(plan, [*ended.values()], len(plan.runs_of(shard.index, 0)), stages)
+
         stamp = {"job": shard.job, "shard": shard.index, "attempt": shard.attempt}
         task = self.task_of(shard.params, plan.members[shard.index])
-        log = evaluate(task, self.options, stamp, admit, ended.__setitem__, stages)
+        log = evaluate(task, self.options, stamp, admit, note_end, stages)
         stages.note_start()  # for an error to be the rollout's own
         scores = []
         for index in range(plan.size(shard.index)):

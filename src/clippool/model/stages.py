@@ -1,13 +1,18 @@
 """How a harness's function tells its worker which part of a call is the rollout itself."""
 
 from collections.abc import Mapping
+from contextvars import ContextVar
 from typing import Any
 
 
 class Stages:
-    """This one tells nobody, as when a team's own function calls the harness's."""
+    """This one tells nobody, as when no worker calls the function."""
 
     on_error: Mapping[str, float] | None = None  # the job's `score_on_error`, by metric
+    on_timeout: Mapping[str, float] | None = None
+
+    def note_scores_so_far(self, scores: Any) -> None:
+        """A time-out from now on gives these, if there are any, in place of the declared ones."""
 
     def note_set_up(self) -> None:
         """What follows earns no declared score if it fails. All such work has one limit, plus `cleanup_s`."""
@@ -20,6 +25,16 @@ class Stages:
 
 
 UNHEARD = Stages()
+STAGES: ContextVar[Stages | None] = ContextVar("clippool_run", default=None)  # of the draw whose code this is
+
+
+def of_caller() -> Stages:
+    """For a harness's function that a team's own calls. That may do more, so its stages are not told."""
+    stages, caller = Stages(), STAGES.get() or UNHEARD
+    vars(stages).update(
+        on_error=caller.on_error, on_timeout=caller.on_timeout, note_scores_so_far=caller.note_scores_so_far
+    )
+    return stages
 
 
 class TellsStages:

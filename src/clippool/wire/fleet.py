@@ -61,13 +61,18 @@ FRAME = Layout(
     scores="I",
     text_bytes="I",
     hello_bytes="I",
-    slots="H",  # that can run rollouts now. 0 while it drains
+    slots="H",  # that can run rollouts now, and one for each end that it keeps back. 0 while it drains
     is_leaving="?",  # its last frame. It has told of the end of every draw that it began
 )
 
 
 class Happened(IntEnum):
-    """A seat has at most one STARTED, and then one end. A start and an end in one frame need only the end."""
+    """A seat has at most one STARTED, and then one end. A start and an end in one frame need only the end.
+
+    A worker may keep an end back for some seconds, in case it proves to be the machine's doing. It then sends
+    a further STARTED, with the draw's length and a `cause`. The draw ages no more. If its worker is not heard
+    again, it has FAILED by that cause, or with PREEMPTED it is lost like the worker's others.
+    """
 
     STARTED = 1
     SCORED = 2
@@ -151,6 +156,7 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     on_error: dict[str, float] | None = None  # the declared scores, for a function that reduces several runs
     rollouts: int | None = None  # of a shard, if not `per_shard`: more in a job of blocks, or 0 if not given
     is_seeded: bool = False
+    on_timeout: dict[str, float] | None = None
 
     @property
     def blocks(self) -> Blocks:

@@ -37,6 +37,7 @@ class Row:
     age_s: float = 0
     kind: Happened | None = None  # of its end
     cause: Cause = Cause.NONE
+    kept_back: Cause = Cause.NONE
     seconds: float = 0
     retry_s: float = 0
     scores: tuple = ()
@@ -50,7 +51,7 @@ class Row:
 
 @dataclass
 class Leader:
-    """It grants `queue` into `seats` seats, and gives a receipt for each end unless it `keeps_ends`."""
+    """It grants `queue` into `seats` seats, or one a slot. Each end gets a receipt unless it `keeps_ends`."""
 
     seats: int = 64
     beat_s: float = 0.05
@@ -104,8 +105,11 @@ class Leader:
             row = self.held[seat]
             assert seconds >= 0 and trace <= MAX_TRACE_BYTES
             if kind == Happened.STARTED:
-                assert not row.kind and row.started_at is None
-                row.started_at = clock_s - seconds
+                assert not row.kind and (cause or row.started_at is None)
+                row.started_at = clock_s - seconds if row.started_at is None else row.started_at
+                if cause:
+                    assert seconds >= row.age_s - 1e-3
+                    row.kept_back, row.age_s = Cause(cause), seconds
                 continue
             assert row.kind in (None, kind) and seconds >= row.age_s - 1e-3
             assert kind != Happened.DENIED or row.started_at is None
@@ -116,7 +120,7 @@ class Leader:
             if not self.keeps_ends:
                 self.order(Do.FORGET, row)
         for row in self.held.values():
-            if row.started_at is not None and not row.kind:
+            if row.started_at is not None and not (row.kind or row.kept_back):
                 row.age_s = clock_s - row.started_at
         return self.answer()
 
@@ -136,7 +140,7 @@ class Leader:
     def answer(self):
         orders, self._orders, names, briefs = self._orders, [], [], []
         known = {row.job for row in self.held.values()}
-        for seat in range(self.seats if self.slots else 0):
+        for seat in range((self.seats or self.slots) if self.slots else 0):
             if self.queue and seat not in self.held:
                 row = self.held[seat] = self.queue.popleft()
                 row.seat, name = seat, row.name.encode()

@@ -200,14 +200,61 @@ async def test_a_process_that_keeps_gathering_is_replaced(leak):
         await rig.until(lambda: is_gone(rows[0].uri))
 
 
-async def test_a_spoilt_process_is_replaced_and_only_the_rollout_that_spoilt_it_fails():
+@pytest.mark.parametrize("seats", [64, None], ids=["spare seats", "none"])
+async def test_a_spoilt_process_is_replaced_and_only_the_rollout_that_spoilt_it_fails(seats):
     check = "if kept: raise RuntimeError('the device is in a bad state')"
     async with rig_of(ANY, 1) as rig:
+        rig.leader.seats = seats
         await rig.ended(rig.add(params=check))
         rows = rig.add(params=f"kept.append(1)\n{check}", **DECLARED)
         rows += rig.add(12, f"await asyncio.sleep(0.05)\n{check}", **DECLARED)
         first, *others = await rig.ended(rows)
         assert first == "FAILED ERROR" and set(others) == {"LOST ERROR", "SCORED"}
+
+
+async def test_a_failure_that_is_kept_back_does_not_age():
+    async with rig_of(ANY, 1) as rig:
+        await rig.ended(rows := rig.add(3, "raise RuntimeError", **DECLARED))
+    assert {row.kept_back.name for row in rows} == {"ERROR"}
+    assert max(max(row.age_s, row.seconds) for row in rows) < 0.4
+
+
+async def test_a_rollout_that_ends_its_own_subprocess_is_not_doubted():
+    async with rig_of(ANY) as rig:
+        rows = rig.add(params="(helper := subprocess.Popen(['sleep', '99'])).terminate(); helper.wait()")
+        assert await rig.ended(rows) == ["SCORED"] and not rows[0].kept_back
+
+
+PIN = "os.sched_setaffinity(os.getpid(), [min(os.sched_getaffinity(0))])\n"
+SPIN = "busy = [subprocess.Popen('while :; do :; done', shell=True) for _ in range(8)]\n"
+WORK = "end = time.thread_time() + 0.2\nwhile time.thread_time() < end: pass"
+needs_linux = pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="needs Linux's figures")
+
+
+@needs_linux
+@pytest.mark.parametrize(
+    "tasks, waits, work",
+    [
+        (("my_eval:run",), "await until", WORK),
+        (PLAIN, "wait", WORK),
+        (PLAIN, "wait", f"subprocess.run([sys.executable, '-S', '-c', {'import time' + chr(10) + WORK!r}])"),
+    ],
+    ids=["task", "thread", "command"],
+)
+async def test_a_neighbours_subprocesses_that_take_the_cores_earn_no_declared_score(tasks, waits, work):
+    async with rig_of(ANY + PIN, 2, tasks=tasks) as rig:
+        rig.add(params=f"{SPIN}open('busy', 'w'); {waits}('never')")
+        await rig.until(Path("busy").exists)
+        [outcome] = await rig.ended(rows := rig.add(params=work, timeout_s=1))
+        assert outcome in ("SCORED", "LOST TIMEOUT") and rows[0].seconds > 1
+        assert await rig.ended(rig.add(params=f"{waits}('never')", timeout_s=0.5)) == ["FAILED TIMEOUT"]
+
+
+@needs_linux
+async def test_a_rollout_whose_own_subprocesses_take_the_cores_times_out():
+    async with rig_of(ANY + PIN, 2) as rig:
+        rows = rig.add(params=SPIN + "await until('never')", timeout_s=0.5)
+        assert await rig.ended(rows) == ["FAILED TIMEOUT"]
 
 
 async def test_an_error_that_a_new_process_meets_again_is_the_rollouts_own():
@@ -225,8 +272,8 @@ async def test_rollouts_that_often_fail_by_themselves_all_get_the_declared_score
 
 
 @pytest.mark.parametrize("is_checked", [True, False])
-@pytest.mark.parametrize("is_hidden", [True, False])
-async def test_a_signal_that_reaches_a_subprocess_first_earns_no_score(is_checked, is_hidden):
+@pytest.mark.parametrize("is_hidden, earlier_s", [(True, 0.1), (False, 0.1), (False, 1.5)])
+async def test_a_signal_that_reaches_a_subprocess_first_earns_no_score(is_checked, is_hidden, earlier_s):
     """It is hidden if native code has taken the process's handler."""
     async with rig_of(ANY, 1, tasks=PLAIN) as rig:
         hide = "import ctypes; ctypes.CDLL(None).signal(15, 1)\n" * is_hidden
@@ -238,7 +285,7 @@ async def test_a_signal_that_reaches_a_subprocess_first_earns_no_score(is_checke
         os.kill(int(Path("pid").read_text()), signal.SIGTERM)
         await rig.until(Path("ended").exists)
         frames = rig.leader.frames
-        await rig.until(lambda: rig.leader.frames > frames + 1)
+        await rig.until(lambda: rig.leader.frames >= frames + earlier_s / rig.leader.beat_s)
         for pid in everyone:
             os.kill(pid, signal.SIGTERM)
         rig.worker.drain()
@@ -253,6 +300,11 @@ async def test_a_signal_that_reaches_a_subprocess_first_earns_no_score(is_checke
         (PLAIN, "os.system(COMMAND)"),
         (PLAIN, "subprocess.Popen(COMMAND + 'wait', shell=True, start_new_session=True); wait('pid')"),
         (PLAIN, "subprocess.run(COMMAND, shell=True); os.abort()"),
+        (PLAIN, "subprocess.run(COMMAND, shell=True, start_new_session=True); os.abort()"),
+        (
+            PLAIN,
+            "subprocess.Popen(COMMAND + 'wait', shell=True, preexec_fn=os.setsid); wait('pid'); os.abort()",
+        ),
         (("my_eval:run",), "await (await asyncio.create_subprocess_shell(COMMAND + 'wait')).wait()"),
         (("my_eval:run",), "await asyncio.to_thread(subprocess.run, COMMAND + 'wait', shell=True)"),
     ],

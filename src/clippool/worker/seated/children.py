@@ -14,9 +14,9 @@ from pathlib import Path
 import msgspec
 
 from clippool.worker.seated import board
-from clippool.worker.seated.killing import kill_session
+from clippool.worker.seated.killing import birth_of, kill_session
 from clippool.worker.seated.lanes import Kill, Spawn, Tell
-from clippool.worker.seated.messages import Event, Exited, Loaded, Record, Stalled
+from clippool.worker.seated.messages import Detached, Ended, Event, Exited, Loaded, Record, Stalled
 from clippool.worker.seated.printer import STDERR, STDOUT, Printer
 
 MAIN = "clippool.worker.seated.child.main"
@@ -34,6 +34,7 @@ class _Child:
     def __init__(self, arguments: Sequence[str], on_ring: Callable[[], None], printer: Printer) -> None:
         self._loop, self._on_ring, self._printer = asyncio.get_running_loop(), on_ring, printer
         self._unsent, self._unread, self.tail = bytearray(), b"", b""
+        self._detached: dict[int, list[Detached]] = {}  # by running draw
         self._ticks: dict[tuple[int, str], int] = {}  # by thread, when the present stall was first seen
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, their_socket = socket.socketpair()
@@ -102,10 +103,16 @@ class _Child:
             self._unread += os.read(self.journal, 16 * READ_BYTES)
         whole, _, self._unread = self._unread.rpartition(b"\n")
         try:
-            return [*_records(whole)]
+            records: list[Event] = [*_records(whole)]
         except ValueError:  # the team's code has written to it
             self.kill()
             return []
+        for record in records if self._detached or b"Detached" in whole else ():
+            if isinstance(record, Detached):
+                self._detached.setdefault(record.id, []).append(record)
+            elif isinstance(record, Ended):
+                self._detached.pop(record.id, None)
+        return records
 
     def stall(self, now: float) -> Stalled | None:
         is_frozen = 0 < self.board[board.PULSE] < now - STALLED_S
@@ -129,6 +136,10 @@ class _Child:
 
     def kill(self) -> None:
         kill_session(self.process.pid)
+        while self._detached:
+            for command in self._detached.popitem()[1]:
+                if command.birth and birth_of(command.pid) in (0, command.birth):
+                    kill_session(command.pid)
 
     def close(self) -> Exited:
         """Call it once the process has exited."""

@@ -33,6 +33,7 @@ from clippool.worker.seated.messages import (
 from clippool.worker.seated.traces import output_of, overran, trace_of
 
 SIGNAL_S = 0.5  # by which a signal to every process may reach a rollout's subprocess before the worker
+DOUBT_S = 5.0  # the same, if a subprocess is seen to have been ended by another's signal
 PROBE_S = 2.0  # for which a new kind of error is kept back, in case its process proves spoilt
 FROZEN_S = 3.0  # for which a process must be seen to be frozen before it is killed
 KEPT_APART_S = 2.0
@@ -195,7 +196,7 @@ class Crew:
         if self._stopping:
             self._stopping.pop(end.id, None)
         if end.is_doubtful or (end.kind is _FAILED and draw.brief.on_error):
-            draw.tell_at = end.at + SIGNAL_S
+            draw.tell_at = end.at + (DOUBT_S if end.is_doubtful else SIGNAL_S)
         if end.kind is _FAILED or end.kind is _LOST:
             words = "failed" if end.kind is _FAILED else "is lost"
             log.warning("%s %s: %r", draw.label, words, end.trace.partition("\n")[0])
@@ -218,7 +219,7 @@ class Crew:
                     one.end, one.tell_at = replace(one.end, kind=_LOST), now
                     self._on_change(one)
         elif draw.brief.on_error and streak.suspects and streak.may_blame(end.signature):
-            draw.tell_at = end.at + PROBE_S
+            draw.tell_at = max(draw.tell_at, end.at + PROBE_S)
 
     def _give_up(self, draw: Draw, now: float) -> None:
         """One that has not been heard to start is in a process that hears no orders, and may start yet."""

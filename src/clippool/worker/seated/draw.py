@@ -28,8 +28,9 @@ class Draw:
     verdict: Ended | None = None  # its end, if that was decided while it ran
     process = 0  # while none has it
     uri = ""
-    start_told_in = 0  # a session
-    tell_at = -math.inf  # until then, its end is kept back and it seems to run
+    start_told_in = hold_told_in = 0  # sessions
+    tell_at = -math.inf  # until then, its end is kept back
+    length_s: float | None = None  # once a frame has told of its end, or has said that it keeps that back
     seconds: float | None = None  # its length, once its end has been told
     is_hurried = is_recalled = False
     call: "Draw | None" = None  # of a shard function, which serves it. Only that is given to a process

@@ -16,6 +16,13 @@ def all_pids() -> list[int]:
     return []
 
 
+def birth_of(pid: int) -> int:
+    """Tells a process from a later one with its number. 0 if it has gone, or the system does not say."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb") as figures:
+        return int(figures.read().rpartition(b") ")[2].split()[19])
+    return 0
+
+
 def kill_session(leader: int) -> None:
     """The leader's own group goes last, since it may be the caller's."""
     for pid in all_pids():

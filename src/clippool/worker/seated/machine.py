@@ -143,13 +143,16 @@ class WorkerMachine:
             started_at, end = draw.started_at, draw.end or draw.verdict
             if started_at is None or draw.seconds is not None or process not in (0, draw.process):
                 continue
-            if end and ((end.at < since and end.trace != why) or end.kind is Happened.STOPPED):
+            is_earlier = end and end.at < since and end.trace != why and not end.is_doubtful
+            if is_earlier or (end and end.kind is Happened.STOPPED):
                 self._crew.stop(draw, now)
                 continue
-            lost = Ended(draw.grant.id, max(since, started_at), Happened.LOST, [], cause, why)
-            draw.tell_at = max(draw.tell_at, now + SIGNAL_S * (cause is Cause.CRASHED))
+            lost_at = max(min(since, end.at) if end else since, started_at)
+            lost = Ended(draw.grant.id, lost_at, Happened.LOST, [], cause, why)
+            draw.tell_at = now + SIGNAL_S * (cause is Cause.CRASHED)
             if draw.end:
-                draw.end = lost
+                draw.end, draw.hold_told_in = lost, 0
+                self._note(draw)
             else:
                 draw.verdict = lost
                 self._crew.stop(draw, now)

@@ -59,6 +59,14 @@ class Linked(Struct, tag=True, array_like=True, gc=False):
     uri: str
 
 
+class Detached(Struct, tag=True, array_like=True, gc=False):
+    """The draw has started a command that may have a session of its own, which a crash must end too."""
+
+    id: int
+    pid: int
+    birth: int  # see `killing.birth_of`
+
+
 class Ended(Struct, tag=True, array_like=True, gc=False):
     """A DENIED draw was given back before it began. `signature` is the same for errors of one kind."""
 
@@ -70,7 +78,7 @@ class Ended(Struct, tag=True, array_like=True, gc=False):
     trace: str = ""
     signature: str = ""
     retry_s: float = 0.0
-    is_doubtful: bool = False  # a signal ended one of its subprocesses
+    is_doubtful: bool = False  # another's signal ended one of its subprocesses
     is_in_order: bool = False  # a shard function's `scores`, which are by rollout, follow its seeds
 
 
@@ -118,7 +126,7 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
     why: str
 
 
-Record = Loaded | Started | Linked | Ended | Stepped | Gave | Decided | Signalled | Spoilt
+Record = Loaded | Started | Linked | Detached | Ended | Stepped | Gave | Decided | Signalled | Spoilt
 
 
 class Stalled(Struct, gc=False):

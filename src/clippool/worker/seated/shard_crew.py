@@ -6,7 +6,7 @@ from random import Random
 
 from clippool.model.preparing import Patience
 from clippool.wire.fleet import Happened
-from clippool.worker.seated.crew import SIGNAL_S, Crew
+from clippool.worker.seated.crew import DOUBT_S, Crew
 from clippool.worker.seated.draw import Draw
 from clippool.worker.seated.lanes import Kill, Process, Spawn, Tell
 from clippool.worker.seated.messages import Decided, Ended, Event, Gave, Step, Stepped
@@ -157,6 +157,6 @@ class ShardCrew(Crew):
 
     def _note_member(self, member: Draw) -> None:
         if (end := member.end) and member.call:
-            doubted_until = end.at + SIGNAL_S if end.is_doubtful else -math.inf
+            doubted_until = end.at + DOUBT_S if end.is_doubtful else -math.inf
             member.tell_at = max(member.tell_at, member.call.tell_at, doubted_until)
         self._note(member)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from clippool.model.causes import Cause
 from clippool.wire.fleet import (
     ANSWER,
     BRIEF,
@@ -19,7 +20,7 @@ from clippool.wire.fleet import (
     Happened,
     Hello,
 )
-from clippool.wire.work import WorkerInfo
+from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.seated.draw import Draw
 
 FIRST_BEAT_S, MIN_BEAT_S = 1.0, 0.001
@@ -117,13 +118,14 @@ class Uplink:
         later: dict[int, Draw] = {}
         for seat, draw in self.untold.items() if self.leader else ():
             end, started_at = draw.end, draw.started_at
+            if end and draw.length_s is None:  # no less than an age that a frame has implied
+                draw.length_s = 0.0 if started_at is None else max(end.at, self._clock_s) - started_at
             if end and draw.tell_at <= now:
                 if len(text) + 8 * len(scores) + EVENT.size * len(ends) > _ROOM_BYTES:
                     clock_s = now if self._clock_s == -math.inf else self._clock_s
                     frames.append(self._frame(clock_s, ends, scores, text, slots, False))
                     ends, scores, text = [], [], bytearray()
-                if draw.seconds is None:  # no less than an age that a frame has implied
-                    draw.seconds = 0.0 if started_at is None else max(end.at, self._clock_s) - started_at
+                draw.seconds = draw.length_s
                 uri, trace = draw.uri.encode(), _trace_bytes(end.trace) if end.trace else b""
                 sizes, kind = (len(uri), len(trace), len(end.scores)), end.kind + draw.along
                 ends.append(_pack_event(seat, draw.seconds, end.retry_s, *sizes, kind, end.cause))
@@ -131,13 +133,17 @@ class Uplink:
                 text += uri + trace
             elif started_at is None or started_at > now:
                 later[seat] = draw
-            else:
-                if draw.start_told_in != self.session:
-                    starts.append(_pack_event(seat, now - started_at, 0, 0, 0, 0, _STARTED + draw.along, 0))
-                    draw.start_told_in = self.session
-                if end:
-                    later[seat] = draw
-                    self.urgent_at = min(self.urgent_at, draw.tell_at if draw.is_hurried else math.inf)
+            elif end:
+                if draw.hold_told_in != self.session:
+                    is_own = end.kind is Happened.FAILED and not end.is_doubtful
+                    cause = end.cause if is_own else Cause.PREEMPTED
+                    starts.append(_pack_event(seat, draw.length_s, 0, 0, 0, 0, _STARTED + draw.along, cause))
+                    draw.hold_told_in = self.session
+                later[seat], slots = draw, slots and min(slots + (not draw.call), MAX_SLOTS)
+                self.urgent_at = min(self.urgent_at, draw.tell_at if draw.is_hurried else math.inf)
+            elif draw.start_told_in != self.session:
+                starts.append(_pack_event(seat, now - started_at, 0, 0, 0, 0, _STARTED + draw.along, 0))
+                draw.start_told_in = self.session
         frames.append(self._frame(now, ends + starts, scores, text, slots, is_leaving))
         if self.leader:
             self.untold, self._clock_s = later, now

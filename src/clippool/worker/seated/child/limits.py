@@ -1,8 +1,8 @@
 """Enforces `rollout_timeout_s`, on a rollout's own time.
 
 That is the time since it began, less that in which the process stood still, and that in which it waited for
-what other rollouts held: the event loop, the interpreter's lock, or a shared pool's threads. A rollout that
-others hold up for too long is stopped as LOST.
+what other rollouts held: the event loop, the interpreter's lock, a shared pool's threads, or the cores. One
+that others hold up for too long is stopped as LOST.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ from clippool.model.causes import Cause
 from clippool.wire.fleet import Happened
 from clippool.worker.seated.board import HOLDER, PULSE
 from clippool.worker.seated.child.calls import waits_for_shared_pool
+from clippool.worker.seated.child.cores import Cores
 from clippool.worker.seated.child.loop import SharedLoop
 from clippool.worker.seated.child.run import Run
 from clippool.worker.seated.messages import Ended
@@ -28,7 +29,7 @@ class Limits:
     """Hold the journal's lock for each call."""
 
     def __init__(self, loop: SharedLoop) -> None:
-        self._loop, self._board = loop, loop.board
+        self._loop, self._board, self._cores = loop, loop.board, Cores()
         self._cpu_s = self._busy_s = 0.0
 
     def rest(self) -> None:
@@ -43,6 +44,8 @@ class Limits:
         is_loop_full, self._busy_s = busy_s - self._busy_s > 0.9 * (now - last), busy_s
         late_s = now - last - TICK_S
         for run in runs if last else ():
+            if now >= run.sample_at:
+                self._sample(run, now)
             if late_s > LATE_S:
                 lost_s = min(late_s, now - run.started_at)
                 computed_s = lost_s * min(cpu_s / late_s, 1)
@@ -52,6 +55,10 @@ class Limits:
                 run.job.is_harness and is_loop_full and not run.is_alone
             ):
                 run.excused_s += now - last
+
+    def _sample(self, run: Run, now: float) -> None:
+        held_s = run.held_s + self._loop.held_s(now) * (self._board[HOLDER] == run.id)
+        self._cores.sample(run, now, held_s if run.task or run.thread else now - run.started_at)
 
     def overdue(self, runs: Collection[Run], now: float) -> Iterator[tuple[Run, Ended]]:
         for run in runs:
@@ -75,12 +82,17 @@ class Limits:
             fair_s = max(fair_s - min(cpu_s * (running - 1), process_time() - run.cpu_from_s - cpu_s), cpu_s)
         set_up_s = run.set_up_s + (fair_s - run.staged_at_s) * run.is_setting_up
         spent_s = set_up_s if run.is_setting_up else fair_s - set_up_s
-        if spent_s - delay_s > limit_s + cleanup_s * (run.is_setting_up or bool(run.verdict)):
-            kind = Happened.LOST if run.is_setting_up else Happened.FAILED
+        over_s = spent_s - delay_s - limit_s - cleanup_s * (run.is_setting_up or bool(run.verdict))
+        if over_s > run.starved_s:
+            self._sample(run, now)
+        if over_s > run.starved_s:
+            if run.so_far and not run.is_setting_up:
+                return Ended(run.id, now, Happened.SCORED, run.so_far)
+            kind = Happened.LOST if run.is_setting_up or run.so_far == [] else Happened.FAILED
             return Ended(run.id, now, kind, [], Cause.TIMEOUT, overran(limit_s), "a time-out")
         most_s = MOST_LIMITS * limit_s + cleanup_s * run.job.is_harness
         if now - run.started_at - run.frozen_s > most_s and not has_ended:
-            why = f"other rollouts held it up for most of {MOST_LIMITS} times its rollout_timeout_s"
+            why = f"other work held it up for most of {MOST_LIMITS} times its rollout_timeout_s"
             return Ended(run.id, now, Happened.LOST, [], Cause.TIMEOUT, why)
         return None
 

@@ -12,12 +12,15 @@ import os
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from functools import wraps
 from typing import Any
 
 from clippool.worker.seated.child.run import Run, current_run
+from clippool.worker.seated.killing import birth_of
+from clippool.worker.seated.messages import Detached
 
-_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGKILL
 _SIGNALLED = {code for number in _SIGNALS for code in (-number, 128 + number)}  # the second is a shell's
 _LAST_PLAIN_ARGUMENT = 8  # `Popen` takes those that choose a group after it
 
@@ -26,6 +29,7 @@ class Command:
     def __init__(self, popen: "subprocess.Popen[Any]") -> None:
         self.pid = popen.pid
         self.popen = popen
+        self.is_signalled = False  # by its own rollout
         self.wrapper: asyncio.subprocess.Process | None = None  # what the team holds, under asyncio
 
     @property
@@ -59,7 +63,8 @@ def watch_commands() -> None:
     def popen_in_group(popen: Any, *arguments: Any, **options: Any) -> None:
         if not (run := current_run()) or len(arguments) > _LAST_PLAIN_ARGUMENT:
             return make_popen(popen, *arguments, **options)
-        if not any(map(options.get, ("start_new_session", "preexec_fn"))):  # a leader could not call `setsid`
+        may_detach = any(map(options.get, ("start_new_session", "preexec_fn")))
+        if not may_detach:  # a group's leader could not call `setsid`
             options["process_group"] = options.get("process_group") or 0
         make_popen(popen, *arguments, **options)
         with run.journal.lock:
@@ -67,6 +72,8 @@ def watch_commands() -> None:
             run.is_doubtful = is_doubtful(run)
             run.offspring = [one for one in earlier if not one.has_exited or one.signal_group(0)]
             run.offspring.append(Command(popen))
+            if may_detach:
+                run.journal.write(Detached(run.id, popen.pid, birth_of(popen.pid)))
 
     @wraps(make_wrapper)
     def noted_wrapper(wrapper: Any, *arguments: Any) -> None:
@@ -85,11 +92,29 @@ def watch_commands() -> None:
     subprocess.Popen.__init__ = popen_in_group  # type: ignore[method-assign, assignment]
     asyncio.subprocess.Process.__init__ = noted_wrapper  # type: ignore[method-assign, assignment]
     os.system = system_in_group
+    os.kill, os.killpg = _noting_signals(os.kill), _noting_signals(os.killpg)
+
+
+def _noting_signals(kill: Callable[[int, int], None]) -> Callable[[int, int], None]:
+    @wraps(kill)
+    def noted(pid: int, number: int, /) -> None:
+        if number and (run := current_run()) and run.offspring:
+            targets = {abs(pid)}
+            with contextlib.suppress(OSError):
+                targets.add(os.getpgid(pid))
+            for command in run.offspring:
+                command.is_signalled |= command.pid in targets
+        kill(pid, number)
+
+    return noted
 
 
 def is_doubtful(run: Run) -> bool:
-    """Whether one of its commands was ended by a signal that may be on its way to the worker too."""
-    return run.is_doubtful or any(one.popen.returncode in _SIGNALLED for one in run.offspring or ())
+    """Whether one of its commands was ended by another's signal, which may be on its way to the worker."""
+    commands = run.offspring or ()
+    return run.is_doubtful or any(
+        one.popen.returncode in _SIGNALLED and not one.is_signalled for one in commands
+    )
 
 
 def end_commands(run: Run, is_forced: bool = False) -> None:

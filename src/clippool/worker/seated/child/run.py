@@ -8,12 +8,12 @@ from concurrent.futures import Future
 from contextvars import Context, ContextVar
 from functools import cached_property, partial
 from time import monotonic
-from typing import Any
+from typing import Any, cast
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.preparing import setting_up
 from clippool.model.shard import Rollout, is_rollout_function
-from clippool.model.stages import Stages, TellsStages
+from clippool.model.stages import STAGES, Stages, TellsStages
 from clippool.wire.fleet import Brief, Happened
 from clippool.worker.scoring import scores_of
 from clippool.worker.seated.child.journal import Journal
@@ -22,7 +22,7 @@ from clippool.worker.seated.messages import Decided, Ended, Grant, Linked
 from clippool.worker.seeds import rollout_seeds
 
 # Whose code this is. A task or a pool's call inherits it, and may outlive that draw.
-CURRENT: ContextVar["Run | None"] = ContextVar("clippool_run", default=None)
+CURRENT = cast('ContextVar["Run | None"]', STAGES)
 _SCORED = Happened.SCORED
 
 
@@ -82,15 +82,19 @@ class Run(Stages):
     verdict: Ended | None = None  # its end, whatever follows
     interrupt: "Callable[[Run], object] | None" = None  # stops the team's code
     started_at = stopped_at = 0.0
+    so_far: list[float | None] | None = None  # what a time-out gives it. If that is empty, it is lost
 
     task: "asyncio.Task[None] | None" = None
     has_begun = has_cancelled = is_cancelled_by_other = False
     is_unblocked = is_interrupted = False  # a stop has been raised in one of its tasks, and in the main one
-    thread = 0  # its own, if it has one
+    thread = native_thread = 0  # its own, if it has one, as Python and the system number it
     cpu_from_s = 0.0  # the process's CPU time when that thread began
 
     frozen_s = 0.0  # in which the whole process stood still
     excused_s = 0.0  # in which it waited for what other rollouts held
+    starved_s = 0.0  # in which it waited for cores. `cores.py` keeps this and the next two lines
+    sampled_at = sample_at = 0.0
+    core_times: dict[str, tuple[float, float]] | None = None
     held_s = 0.0  # in which its code held the event loop
     busy_seen_s = 0.0  # the loop's `busy_s` when its code last ran
     set_up_s = staged_at_s = 0.0  # of its own time: that spent setting up, and when its stage last changed
@@ -104,6 +108,7 @@ class Run(Stages):
     def __init__(self, grant: Grant, job: Job, journal: Journal, context: Context) -> None:
         """A batch of grants is prepared together, while this code is in the processor's cache."""
         self.id, self.grant, self.job, self.journal = grant.id, grant, job, journal
+        self.on_error, self.on_timeout = job.brief.on_error, job.brief.on_timeout
         self.context = context.copy()
         if not job.is_harness:
             self.context.run(CURRENT.set, self)
@@ -118,10 +123,7 @@ class Run(Stages):
         [seed] = rollout_seeds(brief.seed, shard, brief.per_shard, (index,))
         rollout = _Rollout(brief.id, shard, index, grant.name, seed, job.params, grant.draw, brief.from_job)
         object.__setattr__(rollout, "_link", (self.journal, self.id))
-        if not job.is_harness:
-            return partial(job.function, rollout)
-        self.on_error = brief.on_error
-        return partial(job.function, rollout, self)
+        return partial(job.function, rollout, self) if job.is_harness else partial(job.function, rollout)
 
     def end_with(self, given: Any, now: float) -> Ended:
         return Ended(self.id, now, _SCORED, self.job.scores_of(given))
@@ -138,6 +140,10 @@ class Run(Stages):
     def fair_s(self, now: float) -> float:
         """How long it has run, less the time that others cost it."""
         return max(now - self.started_at - self.excused_s, self.held_s) - self.frozen_s
+
+    def note_scores_so_far(self, scores: Any) -> None:
+        """A team's function that wraps the harness's might have changed them."""
+        self.so_far = None if not scores else self.job.scores_of(scores) if self.job.is_harness else []
 
     def note_set_up(self) -> None:
         self._change_stage(True)

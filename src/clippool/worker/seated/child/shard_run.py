@@ -228,6 +228,7 @@ class ShardRun(Run):
         if self._limit_s:
             self.grant, self.started_at = replace(self.grant, timeout_s=max(limit_s, 1e-3)), now
             self.frozen_s = self.excused_s = self.held_s = self.set_up_s = self.staged_at_s = 0.0
+            self.starved_s, self.sample_at, self.core_times = 0.0, 0.0, None
 
 
 @contextlib.contextmanager

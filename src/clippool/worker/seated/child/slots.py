@@ -116,7 +116,7 @@ class Slots:
         if not run.is_stopping:
             run.is_stopping, run.stopped_at = True, monotonic()
             run.verdict = run.verdict or end or Ended(run.id, run.stopped_at, Happened.STOPPED)
-            if end:
+            if end and end.trace:
                 end.trace = trace_of(end.trace, verdicts.stack_of(run), run.output.decode(errors="ignore"))
             if end or run.job.is_shard:
                 self._journal.tell(Decided(run.verdict, True))

@@ -141,6 +141,7 @@ class Ways:
         if run.grant.timeout_s:
             run.thread, run.cpu_from_s = threading.get_ident(), time.process_time()
             if sys.platform == "linux":
+                run.native_thread = threading.get_native_id()
                 _libc.prctl(_PR_SET_NAME, f"{THREAD_PREFIX}{run.id}".encode())
         thread, stop = ctypes.c_ulong(threading.get_ident()), ctypes.py_object(_Stopped)
         self._calls.count(THREADS, 1)
