@@ -235,3 +235,18 @@ def test_a_draw_is_handed_back_as_preempted_only_once_it_has_stopped(monkeypatch
         obey(instruction, world.now)
     world.run(0.1)
     assert row.outcome == "LOST PREEMPTED"
+
+
+@pytest.mark.parametrize("is_spoilt", [True, False])
+def test_slow_failures_are_kept_back_until_probes_show_whether_their_process_is_spoilt(is_spoilt):
+    def behave(brief, grant):
+        if grant.rollout < (4 if is_spoilt else 3):
+            return 60.0, Ended(0, 0, Happened.FAILED, [], Cause.ERROR, "OSError", "OSError at grader.py:1")
+        return 60.0, Ended(0, 0, Happened.SCORED, [1.0])
+
+    world = World(behave, concurrency=1, beat_s=1)
+    rows = world.leader.add(4, on_error={"": 0})
+    world.run(245)
+    others = ["LOST ERROR"] * 3 if is_spoilt else ["FAILED ERROR", "FAILED ERROR", "SCORED"]
+    assert [row.outcome for row in rows] == ["FAILED ERROR", *others]
+    assert {round(row.seconds) for row in rows} == {60} and max(row.age_s for row in rows) < 60.001

@@ -30,6 +30,7 @@ from clippool.worker.seated.messages import (
     Stalled,
     Started,
 )
+from clippool.worker.seated.streaks import MIN_PROBES
 from clippool.worker.seated.traces import output_of, overran, trace_of
 
 SIGNAL_S = 0.5  # by which a signal to every process may reach a rollout's subprocess before the worker
@@ -76,6 +77,9 @@ class Crew:
                 self.processes[process.id] = process
                 sources = self.first_load.sources if self.first_load else {}
                 out.append(Kill(process.id) if process.is_killed else Spawn(process.id, sources))
+        for process in self.processes.values():
+            if process.streak.suspects:
+                self._await_probes(process, now)
         if open := [process for process in self.processes.values() if process.is_open]:
             if self.unplaced:
                 self._deal(open, now)
@@ -219,7 +223,17 @@ class Crew:
                     one.end, one.tell_at = replace(one.end, kind=_LOST), now
                     self._on_change(one)
         elif draw.brief.on_error and streak.suspects and streak.may_blame(end.signature):
-            draw.tell_at = max(draw.tell_at, end.at + PROBE_S)
+            self._keep_back(draw, end.at + PROBE_S)
+
+    def _await_probes(self, process: Process, now: float) -> None:
+        """In a spoilt process, each probe would take about as long to fail as these did."""
+        for draw in process.streak.awaiting_probes():
+            if draw.end and draw.brief.on_error and now < draw.tell_at:
+                took_s = draw.end.at - (draw.started_at or now)
+                self._keep_back(draw, min(now, draw.end.at + MIN_PROBES * took_s) + PROBE_S)
+
+    def _keep_back(self, draw: Draw, until: float) -> None:
+        draw.tell_at = max(draw.tell_at, until)
 
     def _give_up(self, draw: Draw, now: float) -> None:
         """One that has not been heard to start is in a process that hears no orders, and may start yet."""

@@ -8,7 +8,7 @@ from clippool.model.preparing import Patience
 from clippool.wire.fleet import Happened
 from clippool.worker.seated.crew import DOUBT_S, Crew
 from clippool.worker.seated.draw import Draw
-from clippool.worker.seated.lanes import Kill, Process, Spawn, Tell
+from clippool.worker.seated.lanes import Kill, Spawn, Tell
 from clippool.worker.seated.messages import Decided, Ended, Event, Gave, Step, Stepped
 from clippool.worker.seated.shard_call import Habit, ShardCall
 
@@ -138,8 +138,8 @@ class ShardCrew(Crew):
         for load in self._loads if self.is_leaving else ():
             self.stop(load, now)
 
-    def _judge(self, process: Process, draw: Draw, now: float) -> None:
-        super()._judge(process, draw, now)
+    def _keep_back(self, draw: Draw, until: float) -> None:
+        super()._keep_back(draw, until)
         if isinstance(draw, ShardCall) and draw.culprit:
             draw.culprit.tell_at = draw.tell_at
 

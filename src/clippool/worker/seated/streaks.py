@@ -36,6 +36,12 @@ class Streak:
     def may_blame(self, signature: str) -> bool:
         return signature not in self._harmless and signature != self.inherited
 
+    def awaiting_probes(self) -> list[Draw]:
+        """The failures that a probe which is still running may show not to be their own."""
+        if all(probe.end for probe in self._probes):
+            return []
+        return [one for one in self.suspects if one.end and self.may_blame(one.end.signature)]
+
     def note_start(self, draw: Draw) -> None:
         self._probes.append(draw)
         self.wanted -= 1
