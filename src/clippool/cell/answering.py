@@ -15,7 +15,6 @@ from clippool.wire.work import MAX_BEAT_S
 ANSWER, ORDER = np.dtype(fleet.ANSWER.fields), np.dtype(fleet.ORDER.fields)
 GATHER_S = 0.05  # after a frame, its answer waits up to this long for orders that are being saved
 NO_MESSAGES = Messages(np.zeros(0, np.uint64), np.zeros(0, np.intp), b"")
-NOT_ROLLOUTS = b"this cluster's scheduler runs only functions that are marked @clippool.rollout"
 FIRST_SEATS = 8
 
 Section = tuple[bytes, Array]  # of all the answers, and its size in each
@@ -35,15 +34,16 @@ def answers(state: State, now: float) -> Messages:
     is_sent, sent = is_saved & is_due.take(worker), NO_MESSAGES
     draws.owing.add(rows.compress(~is_sent))
     if len(due := where(is_due)):
-        sent = _answer(state, due, grouped(rows.compress(is_sent), worker.compress(is_sent)))
+        rows = rows.compress(is_sent)
+        if state.has_shard_workers:  # a run's grants go in order
+            rows = rows.take(np.lexsort((draws.rollout.take(rows), draws.run.take(rows))))
+        sent = _answer(state, due, grouped(rows, draws.worker.take(rows)))
     return _with_retells(state, sent) if state.retells else sent
 
 
 def _answer(state: State, due: Array, rows: Array) -> Messages:
     workers, heads = state.workers, np.zeros(len(due), ANSWER)
     sections = _orders(state, due, rows) if len(rows) else {}
-    if (is_refused := workers.is_refused.take(due)).any():
-        sections["refusal_bytes"] = NOT_ROLLOUTS * is_refused.sum(), len(NOT_ROLLOUTS) * is_refused
     heads["leader"], heads["session"] = state.leader_id, workers.session.take(due)
     heads["number"] = workers.answers.take(due)
     heads["beat_s"] = workers.beat_s[due] = np.where(workers.busy.take(due), pace.beat_s(state), MAX_BEAT_S)

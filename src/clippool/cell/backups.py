@@ -34,6 +34,7 @@ LAST_CALL_S, LAST_CALL_SHARE = 2.0, 0.1  # before the deadline, or of it
 def describe(state: State, job: int, loaded: Loaded) -> None:
     jobs, spec = state.jobs, loaded.spec
     jobs.copies[job], jobs.is_seeded[job] = spec.policy.copies, spec.seeded
+    jobs.is_granted_whole[job] = spec.policy.kind in ("replicate", "parity")
     checks = min(MAX_CHECKS, int(CHECKED_SHARE * jobs.size[job])) * (
         jobs.is_seeded[job] & jobs.may_hedge[job]
     )
@@ -111,6 +112,11 @@ def settle(state: State, now: float) -> None:
     families.has_news[:], families.wanted[is_heard], families.purpose[is_recalled] = False, 0, 0
     is_needless = (number > families.best[family]) | is_heard[family] & (number > families.first[family])
     is_overtaken = is_decided[family] & ~is_needless
+    if state.runs.count:  # a stop ends the whole call, so it waits until none of that is needed
+        run, is_stopped = draws.run[rows], is_needless | is_overtaken
+        is_kept = is_stopped & (totals(run, is_stopped, state.runs.capacity) < state.runs.open)[run]
+        families.has_news[family[is_kept]] = True
+        is_needless, is_overtaken = is_needless & ~is_kept, is_overtaken & ~is_kept
     _stop(state, rows[is_needless], Cause.PREEMPTED, now)
     _stop(state, rows[is_overtaken], Cause.OVERDUE, now)
 

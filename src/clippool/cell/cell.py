@@ -16,6 +16,7 @@ which come less often as the fleet grows.
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
 | How many run at once | `pace`, `limits` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
+| Several draws of one call of a shard function | `runs`, `run_ends` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
 | Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `probation`, `judge` |
@@ -40,6 +41,7 @@ from clippool.cell import (
     matching,
     outlook,
     retries,
+    run_ends,
     sessions,
     settling,
     slow,
@@ -174,6 +176,8 @@ class Cell:
         if state.jobs.count:
             slow.review(state, running, now)
             hangs.review(state, running, now)
+            if state.has_shard_workers:
+                run_ends.review(state, now)
             backups.review(state, running, now)
             retries.widen_windows(state, now)
             trials.review(state, now)

@@ -3,9 +3,11 @@
 import numpy as np
 
 from clippool.cell import families as kin
-from clippool.cell.columns import NO_ROWS, Array, grouped, ranks, totals, where
+from clippool.cell import runs
+from clippool.cell.columns import NO_ROWS, Array, are_first, grouped, ranks, totals, where
 from clippool.cell.state import State
 from clippool.cell.tables import NO_SCORE, REPLICA
+from clippool.model.spans import spans
 
 ROUNDS, IDLE_ROUNDS = 16, 5  # of pairing seats with families at random: in all, and in a row with no fit
 PASS_S = 0.1  # a copy that fits no seat lets other work go first for this long
@@ -13,7 +15,10 @@ PASS_S = 0.1  # a copy that fits no seat lets other work go first for this long
 
 def ask(state: State, rows: Array, purpose: int = REPLICA) -> Array:
     """Want a copy of each of these open draws that has none, once for each purpose. Returns those draws."""
-    families, rows = state.families, rows[state.draws.rerun[rows] > 0]
+    draws, families = state.draws, state.families
+    if state.runs.count and len(own := draws.run[rows[draws.run[rows] > 0]]):
+        rows = np.union1d(rows, where(draws.is_along & np.isin(draws.run, own)))
+    rows = rows[draws.rerun[rows] > 0]
     family = kin.found(state, rows)
     is_alone = (families.open[family] + families.wanted[family] == 1) & (families.best[family] == NO_SCORE)
     is_alone &= families.purpose[family] != purpose
@@ -50,7 +55,9 @@ class Spread:
         self.copies = np.minimum(state.jobs.copies, np.maximum(self.workers, 1))
 
 
-def place(state: State, job: Array, worker: Array, spread: Spread, now: float) -> tuple[Array, Array]:
+def place(
+    state: State, job: Array, worker: Array, spread: Spread, is_by_shard: bool, now: float
+) -> tuple[Array, Array]:
     """Of seats, which are grouped by job: each one's family or 0, and its rank in its job's deck or -1.
 
     A seat may get neither. Under `replicate`, most are left for the copies of what is dealt now.
@@ -58,6 +65,9 @@ def place(state: State, job: Array, worker: Array, spread: Spread, now: float) -
     families, jobs, family = state.families, state.jobs, np.zeros(len(job), np.intp)
     due, idle = _due(state, now), 0
     due = due[np.isin(families.job[due], job)]
+    if is_by_shard:
+        due, keys = _by_shard(state, due)
+        due = due.compress(are_first(keys))
     for _ in range(ROUNDS):
         seats, due = state.random.permutation(where(family == 0)), due[families.wanted[due] > 0]
         if idle == IDLE_ROUNDS or not (len(seats) and len(due)):
@@ -78,6 +88,37 @@ def place(state: State, job: Array, worker: Array, spread: Spread, now: float) -
     rank[rest] = np.where(ranks(own) < np.minimum(-(-counts // spread.copies), deck)[own], ranks(own), -1)
     families.due_at[due[(counts > deck * spread.copies)[families.job[due]]]] = now + PASS_S
     return family, rank
+
+
+def _by_shard(state: State, own: Array) -> tuple[Array, Array]:
+    """These families in the order of their rollouts, and the keys of their shards."""
+    families = state.families
+    own = own.take((families.job.take(own) << 32 | families.rollout.take(own)).argsort())
+    return own, runs.shard_keys(state, families.job.take(own), families.rollout.take(own))
+
+
+def follow(state: State, heads: Array, worker: Array, now: float) -> tuple[Array, Array]:
+    """A shard function's copy serves all later rollouts that want one. Returns those draws and workers."""
+    draws, families, at = state.draws, state.families, where(state.draws.family.take(heads))
+    due, keys = _by_shard(state, _due(state, now))
+    heads, worker = heads.take(at), worker.take(at)
+    job, rollout = draws.job.take(heads), draws.rollout.take(heads)
+    firsts = (families.job.take(due) << 32 | families.rollout.take(due)).searchsorted(
+        job << 32 | rollout, "right"
+    )
+    counts = runs.seats_for(
+        state, worker, keys.searchsorted(runs.shard_keys(state, job, rollout), "right") - firsts
+    )
+    family, whose = due.take(spans(firsts, counts)), np.arange(len(heads)).repeat(counts)
+    order = family.argsort(kind="stable")
+    kept = order.compress(ranks(family.take(order)) < families.wanted.take(family.take(order)))
+    family, whose = family.take(kept := np.sort(kept)), whose.take(kept)
+    np.subtract.at(families.wanted, family, 1)
+    families.workers[family, families.workers[family].argmin(1)] = worker.take(whose)
+    led, rows = np.unique(whose), join(state, family)
+    draws.run[heads.take(led)] = runs.found(state, job.take(led))
+    draws.run[rows], draws.is_follower[rows] = draws.run.take(heads.take(whose)), True
+    return rows, worker.take(whose)
 
 
 def _fit(state: State, own: Array, worker: Array, spread: Spread) -> Array:

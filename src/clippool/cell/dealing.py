@@ -5,13 +5,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from clippool.cell import copies, decks, ending, limits, retries
+from clippool.cell import copies, decks, ending, limits, retries, runs
 from clippool.cell.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
 from clippool.cell.shares import Shares, apportion
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, OPEN
-from clippool.model.draws import Stage
-from clippool.wire.fleet import MAX_SEATS, Do
+from clippool.wire.fleet import MAX_SEATS
 from clippool.wire.work import MAX_BEAT_S
 
 MAX_GRANTS = 10_000  # of a turn
@@ -55,11 +54,11 @@ class Dealer:
         state, jobs, workers = self._state, self._state.jobs, self._state.workers
         if (are_stuck := state.journal.are_stuck(now)).any():
             self._withdraw(are_stuck, now)
+        if state.runs.count:
+            has_slow = (workers.slowness > 1).any()
+            runs.tend(state, sound_workers(state) > 0 if has_slow else np.zeros(jobs.capacity, bool), now)
         self._reruns = retries.due_reruns(state, now)
-        waiting = np.bincount(state.draws.job.take(self._reruns), minlength=jobs.capacity)
-        waiting += (jobs.undealt - jobs.kept_back) * jobs.copies
-        if state.families.count:
-            waiting += copies.wanted(state, now)
+        waiting = self._waiting(jobs.undealt - jobs.kept_back, now)
         self.supply = self.demand = np.maximum(np.minimum(waiting, limits.own_room(state)), 0)
         self.supply *= ~(are_stuck | jobs.is_out) & (jobs.rests_until <= now)
         if state.limits.count:
@@ -68,6 +67,7 @@ class Dealer:
         self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
         if self.supply.any():
             target = workers.target if state.lag_s <= BEHIND_S else workers.slots
+            target = runs.targets(state, target) if state.has_shard_workers else target
             self.fill(np.maximum(target - workers.busy, 0) * are_sound(state), self.supply > 0, now)
             if (is_slow := workers.slowness > 1).any():  # they run the jobs that no other may
                 room = np.maximum(workers.slots - workers.busy, 0) * (
@@ -76,36 +76,56 @@ class Dealer:
                 if (are_left := (self.supply > 0) & (sound_workers(state) == 0)).any():
                     self.fill(room, are_left, now)
 
+    def _waiting(self, fresh: Array, now: float) -> Array:
+        """By job: the grants that it wants, with so many from its deck."""
+        state = self._state
+        waiting = np.bincount(state.draws.job.take(self._reruns), minlength=state.jobs.capacity)
+        waiting += fresh * state.jobs.copies
+        return waiting + copies.wanted(state, now) if state.families.count else waiting
+
     def fill(self, room: Array, are_wanted: Array, now: float) -> None:
         """Deal the wanted jobs to so many seats of each worker."""
-        state, takers = self._state, where(room)
+        state, jobs, takers = self._state, self._state.jobs, where(room)
         takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
         for own, may_run in self._pools(takers, are_wanted):
             supply, seats = self.supply * may_run, np.minimum(room[own], self._most_grants(own))
+            if is_by_shard := state.workers.runs_shards.item(own[0]):
+                self._reruns = runs.gather(state, self._reruns, may_run)
+                supply = np.minimum(
+                    supply, self._waiting(-((jobs.kept_back - jobs.undealt) // jobs.shard_cards), now)
+                )
             if state.limits.count and seats.any():
                 supply = limits.share_out(state, supply)
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
                 served, counts, are_small = self.shares.split(supply, count)
                 self._budget -= (count := int(counts.sum()))
                 self._grant(served, counts, are_small, self._spread(own, seats, count), now)
+            if is_by_shard:
+                self.supply = np.minimum(self.supply, self._waiting(jobs.undealt - jobs.kept_back, now))
 
     def _pools(self, takers: Array, are_wanted: Array) -> Iterator[tuple[Array, Array]]:
         """Workers that may run the same wanted jobs, and those jobs. Those with least choice come first."""
         state, unfit = self._state, self._state.strikes.unfit
         kinds, audiences, matrix = state.workers.kind, state.jobs.audience, state.eligibility.matrix
         wanted = np.bincount(audiences, are_wanted, matrix.shape[1]) > 0
-        pools = defaultdict[tuple[bytes, frozenset[int]], list[Array]](list)
+        pools, by_shard = (
+            defaultdict[tuple[bytes, frozenset[int], bool], list[Array]](list),
+            state.workers.runs_shards,
+        )
         if unfit:
             is_unfit = np.isin(takers, list(unfit))
             for worker in takers[is_unfit].tolist():
-                pools[(matrix[kinds[worker]] & wanted).tobytes(), unfit[worker]].append(np.array([worker]))
+                pools[(matrix[kinds[worker]] & wanted).tobytes(), unfit[worker], by_shard[worker]].append(
+                    np.array([worker])
+                )
             takers = takers[~is_unfit]
         for kind in distinct(own := kinds.take(takers)).tolist():
-            pools[(matrix[kind] & wanted).tobytes(), frozenset()].append(takers.compress(own == kind))
-        for choice, failed in sorted(pools, key=lambda pool: (pool[0].count(1), -len(pool[1]))):
-            may_run = np.frombuffer(choice, bool).take(audiences) & are_wanted
-            may_run[list(failed)] = False
-            yield np.concatenate(pools[choice, failed]), may_run
+            alike = takers.compress(own == kind)
+            pools[(matrix[kind] & wanted).tobytes(), frozenset(), by_shard[alike[0]]].append(alike)
+        for pool in sorted(pools, key=lambda pool: (pool[0].count(1), -len(pool[1]), not pool[2])):
+            may_run = np.frombuffer(pool[0], bool).take(audiences) & are_wanted
+            may_run[list(pool[1])] = False
+            yield np.concatenate(pools[pool]), may_run
 
     def _most_grants(self, workers: Array) -> Array:
         """Ends that await their receipts hold seats too, but only a large range can run out."""
@@ -133,6 +153,7 @@ class Dealer:
         """A job's reruns go first, then its copies, and then its deck."""
         state, draws, jobs = self._state, self._state.draws, self._state.jobs
         self.supply[served] -= counts
+        is_by_shard = len(worker) > 0 and state.workers.runs_shards.item(worker[0])
         has_copies = state.families.count or (jobs.copies.take(served) > 1).any()
         urgency = np.where(self.are_passing().take(served), FIRST, are_small * SOON).repeat(counts)
         job = served.repeat(counts)
@@ -143,27 +164,33 @@ class Dealer:
             job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
         if has_copies:
             spread, at = copies.Spread(state, are_sound(state)), where(rank >= 0)
-            family, rank[at] = copies.place(state, job[at], worker[at], spread, now)
+            family, rank[at] = copies.place(state, job[at], worker[at], spread, is_by_shard, now)
             rows[at[family > 0]] = copies.join(state, family[family > 0])
             urgency[at[family > 0]] = np.maximum(urgency[at[family > 0]], SOON)
             is_kept = (rows > 0) | (rank >= 0)
             job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
         fresh = where(rank >= 0)
-        new = rows[fresh] = draws.add(len(fresh))
-        draws.job[new] = own = job.take(fresh)
-        draws.rollout[new], draws.group[new] = decks.take(state, own, rank.take(fresh))
-        if len(rows):
-            draws.phase[rows], draws.urgency[rows], draws.at[rows] = OPEN, urgency, now
-            draws.session[rows] = state.workers.session.take(worker)
-            draws.generation[rows] = jobs.generation.take(job)
-            draws.rerun[rows], draws.loser[rows] = draws.draw.take(rows) + 1, 0
-            draws.owe(rows, Do.GRANT)
-            draws.aged.add(rows)
-            state.occupy(rows, worker)
-            np.subtract.at(state.workers.allowance, worker, 1.0)
-            state.journal.write(rows, Stage.GRANTED)
-            if has_copies:
-                copies.replicate(state, rows, spread)
+        if is_by_shard and (jobs.per_shard.take(served) > 1).any():
+            rows[fresh] = runs.from_decks(state, job.take(fresh))
+            rows, worker, urgency = (one.compress(rows) for one in (rows, worker, urgency))
+        else:
+            new = rows[fresh] = draws.add(len(fresh))
+            draws.job[new] = own = job.take(fresh)
+            draws.rollout[new], draws.group[new] = decks.take(state, own, rank.take(fresh))
+        if not len(rows):
+            return
+        if has_copies and is_by_shard:
+            followers = copies.follow(state, rows, worker, now)
+        begun = runs.assign(state, rows, worker) if state.runs.count else NO_ROWS
+        draws.urgency[rows] = urgency
+        state.grant(rows, worker, now)
+        np.subtract.at(state.workers.allowance, worker, 1.0)
+        if has_copies and is_by_shard:
+            state.grant(*followers, now)
+        if len(begun):
+            rows = np.concatenate([rows, runs.extend(state, begun, now)])
+        if has_copies:
+            copies.replicate(state, rows, spread)
 
     def _take_reruns(
         self, job: Array, rank: Array, worker: Array, rows: Array, now: float
@@ -211,6 +238,8 @@ class Dealer:
 
     def _withdraw(self, are_stuck: Array, now: float) -> None:
         """A job that cannot save must not keep seats from the others. These grants were never sent."""
-        draws, rows = self._state.draws, self._state.unsent()
+        state, draws, rows = self._state, self._state.draws, self._state.unsent()
         rows = rows[are_stuck[draws.job[rows]] & (draws.phase[rows] == OPEN)]
-        ending.deny(self._state, rows, now)
+        rows = rows[~state.runs.has_begun[draws.run[rows]]]  # or its generator would have to be replayed
+        state.runs.is_broken[draws.run[rows[draws.run[rows] > 0]]] = True
+        ending.deny(state, rows, now)

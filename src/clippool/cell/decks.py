@@ -9,8 +9,9 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from clippool.cell.columns import Array, where
+from clippool.cell.columns import Array, are_first, before, where
 from clippool.cell.state import State
+from clippool.model.spans import spans
 from clippool.model.spec import Spec
 from clippool.stopping import looks_of, order_of
 
@@ -24,6 +25,9 @@ def begin(state: State, job: int, is_fresh: Array) -> None:
     """`is_fresh` is by rollout."""
     jobs, count = state.jobs, np.count_nonzero(is_fresh)
     jobs.left[job] = jobs.undealt[job] = count
+    jobs.is_by_shard[job], jobs.shard_cards[job] = False, jobs.per_shard[job]
+    if 0 < count < len(is_fresh):
+        jobs.shard_cards[job] = is_fresh.reshape(-1, jobs.per_shard[job]).sum(1).max()
     jobs.packs[job] = _packs(
         jobs.spec[job], None if count == len(is_fresh) else np.packbits(is_fresh), state.random
     )
@@ -63,13 +67,39 @@ def take(state: State, job: Array, rank: Array) -> tuple[Array, Array]:
     decks, jobs = state.decks, state.jobs
     counts = np.bincount(job, minlength=jobs.capacity)
     for short in where(counts > decks.size).tolist():
-        cards = decks.card[decks.first[short] :][: decks.size[short]].copy()
-        while len(cards) < counts[short]:
-            cards = np.concatenate([cards, next(jobs.packs[short])])
-        own = decks.reserve(short, len(cards))
-        decks.card[own] = cards
+        _refill(state, short, counts.item(short))
     cards = decks.card.take(decks.first.take(job) + rank)
     decks.first += counts
     decks.size -= counts
     jobs.undealt -= counts
     return cards & ROLLOUT_BITS, cards >> GROUP_SHIFT
+
+
+def take_shards(state: State, own: Array, counts: Array) -> tuple[Array, Array, Array]:
+    """The cards of up to so many shards of each job: their shard's place among all, rollouts and groups."""
+    decks, jobs = state.decks, state.jobs
+    most = np.minimum(counts * jobs.shard_cards.take(own), (jobs.undealt - jobs.kept_back).take(own))
+    for at in where((most > decks.size.take(own)) | ~jobs.is_by_shard.take(own)).tolist():
+        jobs.is_by_shard[own[at]] = True
+        _refill(state, own.item(at), most.item(at))
+    cards, whose = decks.card.take(spans(decks.first.take(own), most)), np.arange(len(own)).repeat(most)
+    is_first = are_first(whose << 32 | (cards & ROLLOUT_BITS) // jobs.per_shard.take(own).repeat(most))
+    rank = before(whose, is_first.astype(np.intp)) + is_first - 1
+    cards, whose, rank = (one.compress(rank < counts.take(whose)) for one in (cards, whose, rank))
+    taken = np.bincount(whose, minlength=len(own))
+    decks.first[own] += taken
+    decks.size[own] -= taken
+    jobs.undealt[own] -= taken
+    return (counts.cumsum() - counts).take(whose) + rank, cards & ROLLOUT_BITS, cards >> GROUP_SHIFT
+
+
+def _refill(state: State, job: int, count: int) -> None:
+    decks, jobs = state.decks, state.jobs
+    cards = decks.card[decks.first[job] :][: decks.size[job]].copy()
+    while len(cards) < count:
+        cards = np.concatenate([cards, next(jobs.packs[job])])
+    if jobs.is_by_shard[job] and jobs.per_shard[job] > 1:  # each shard takes the place of its first card
+        _, firsts, shard = np.unique((cards & ROLLOUT_BITS) // jobs.per_shard[job], True, True)
+        cards = cards.take((firsts.take(shard) << GROUP_SHIFT | cards & ROLLOUT_BITS).argsort())
+    own = decks.reserve(job, len(cards))
+    decks.card[own] = cards

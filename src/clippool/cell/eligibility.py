@@ -34,7 +34,7 @@ class Traits(NamedTuple):
 
     team: str | None
     version: str | None
-    runs_rollouts: bool
+    runs_rollouts: bool  # and not whole shards
     name: str
     code: str  # its declared version, or else its fingerprint
 
@@ -181,8 +181,7 @@ class Eligibility:
 
 def _admits(terms: Terms, barred: frozenset[Subject], worker: Traits) -> bool:
     return (
-        worker.runs_rollouts
-        and terms.version in (None, worker.version)
+        terms.version in (None, worker.version)
         and may_report(worker.team, terms.owner)
         and worker.name not in terms.without
         and not is_barred(barred, terms.owner, worker.name, worker.team)

@@ -21,8 +21,8 @@ MAX_SHIFT = 0.25  # standard errors
 
 
 def waiting_grants(state: State) -> Array:
-    """Those that have not been heard to start."""
-    return where((state.draws.phase == OPEN) & (state.draws.told == 0))
+    """Those that have not been heard to start. A run is recalled by its head."""
+    return where((state.draws.phase == OPEN) & (state.draws.told == 0) & ~state.draws.is_follower)
 
 
 def recall(state: State, waiting: Array, supply: Array, now: float) -> None:

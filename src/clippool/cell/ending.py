@@ -11,9 +11,9 @@ from clippool.cell.tables import ENDED, NO_SEAT, QUEUED
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
-from clippool.wire.fleet import Do
+from clippool.wire.fleet import Do, Happened
 
-_INHERITED = "job", "rollout", "group", "failures", "deaths", "has_failed"
+_INHERITED = "job", "rollout", "group", "failures", "deaths", "has_failed", "run"
 
 
 def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0) -> None:
@@ -22,6 +22,7 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         draws = state.draws
         written = state.journal.write(rows, Stage.SCORED, given, draws.text[rows].tolist())
         written["seconds"], written["cause"] = draws.age[rows], cause
+        written["cut_short"] = (written["trace_bytes"] > 0) & (written["cause"] == 0)  # a summary
         records.keep(state, rows, values := scores.values_of(given))
         is_alone = None
         if state.families.count or state.jobs.unplanned.any():
@@ -57,6 +58,12 @@ def lose(
     written = state.journal.write(rows, Stage.LOST, text=draws.text[rows].tolist())
     written["seconds"] = np.nan_to_num(np.maximum(ages_s, MIN_AGE_S))
     written["cause"], written["cut_short"], written["suspect"] = cause, cut_short, suspect
+    if state.has_shard_workers:
+        written["stage"][draws.told[rows] == Happened.DENIED.value] = (
+            Stage.DENIED
+        )  # its call failed before it
+        run = draws.run.take(rows)
+        state.runs.is_broken[run[run > 0]], state.runs.cause[run[run > 0]] = True, written["cause"][run > 0]
     return _rerun(state, rows, due_at)
 
 
@@ -119,6 +126,7 @@ def _close(state: State, rows: Array) -> None:
     """Once the row is saved, its worker is told to stop the draw, or to forget it if it has ended."""
     draws = state.draws
     np.subtract.at(state.jobs.left, draws.job[rows], 1)
+    state.discharge(rows)
     draws.phase[rows] = ENDED
     if state.families.count:
         families.leave(state, rows)

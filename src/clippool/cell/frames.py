@@ -6,7 +6,7 @@ from clippool.cell.columns import Array, cut, fixed, totals, where
 from clippool.cell.interface import Messages
 from clippool.model.limits import MAX_DEADLINE_S, MAX_URI_CHARS
 from clippool.wire import fleet
-from clippool.wire.fleet import MAX_SEATS, MAX_TRACE_BYTES, Happened
+from clippool.wire.fleet import ALONG, MAX_SEATS, MAX_TRACE_BYTES, Happened
 from clippool.wire.work import MAX_SLOTS
 
 FRAME, EVENT = np.dtype(fleet.FRAME.fields), np.dtype(fleet.EVENT.fields)
@@ -32,7 +32,11 @@ class Frames:
         )
 
         events, firsts = events * self.is_valid, firsts + FRAME.itemsize
-        told = self.events = np.frombuffer(b"".join(cut(data, firsts, EVENT.itemsize * events)), EVENT)
+        told = self.events = np.frombuffer(
+            bytearray().join(cut(data, firsts, EVENT.itemsize * events)), EVENT
+        )
+        self.is_along = told["kind"] >= ALONG
+        told["kind"] &= ALONG - 1
         frame = self.frame = np.arange(len(sizes)).repeat(events)
         self.score_bytes = 8 * told["scores"].astype(np.intp)
         self.text_bytes = told["uri_bytes"].astype(np.intp) + told["trace_bytes"]

@@ -29,6 +29,7 @@ def review(state: State, running: Running, now: float) -> None:
     patience_s, is_learnt = PATIENCE * jobs.deadline_s[job], declared_s == 0
     # Its worker enforces a declared limit, and gives the rollout's set-up as long again.
     backstop_s = 2 * (declared_s + jobs.cleanup_s[job]) + GRACE_S
+    backstop_s[state.workers.runs_shards[draws.worker[rows]]] = np.inf  # one draw may be many rollouts
     # One that has finished no draw of the job may hang them all, so a rerun must still fit the deadline.
     is_proven = state.workers.has_scored[draws.worker[rows], job % JOB_MARKS]
     most_s = np.where(is_proven, np.inf, np.maximum(patience_s, UNPROVEN_TIMES_P99 * groups.p99_s[group]))
@@ -48,6 +49,12 @@ def review(state: State, running: Running, now: float) -> None:
         groups.was_waited_for[group[is_hung & (age_s > patience_s)]] = True
         # A worker that has finished no draw of the job may still be setting up.
         may_score = ~is_learnt | ~is_blind & is_proven
+        worker = draws.worker[rows]  # nothing says which of a list's rollouts hangs
+        may_score &= (
+            ~state.workers.runs_shards[worker]
+            | state.workers.is_stepwise[worker]
+            | (jobs.per_shard[job] == 1)
+        )
         _time_out(state, rows[is_hung], may_score[is_hung], now)
 
 

@@ -41,6 +41,9 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
         np.maximum(clock_s.repeat(counts) - draws.began.take(rows), LEAST_AGE_S), MAX_DEADLINE_S
     )
     draws.age[rows] = ages_s.astype(np.float32)
+    if state.has_shard_workers:
+        timed = where(~draws.is_along.take(rows))
+        ages_s, counts = ages_s.take(timed), np.diff(ends := timed.searchsorted(ends), prepend=0)
     ran_s = np.diff(np.append(0, np.minimum(ages_s, span_s.repeat(counts)).cumsum()).take(ends), prepend=0)
     if not is_next.all():
         sums_s = np.diff(np.append(0, ages_s.cumsum()).take(ends), prepend=0)
@@ -66,7 +69,7 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
 
     starts = where((kind == STARTED) & (told == 0))
     begun, places = rows.take(starts), at.take(starts)
-    draws.told[begun] = STARTED
+    draws.told[begun], draws.is_along[begun] = STARTED, frames.is_along.take(places)
     draws.began[begun] = frames.heads["clock_s"][frames.frame.take(places)] - events["seconds"][places]
 
     ends = where((kind > STARTED) & (told <= STARTED))
@@ -81,12 +84,12 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     draws.told[rows], draws.age[rows], draws.cause[rows] = kind, events["seconds"], events["cause"]
     if events["retry_s"].any():
         draws.retry_s[rows] = np.fmin(np.fmax(events["retry_s"], 0), MAX_RETRY_S)
-    draws.uri_bytes[rows] = events["uri_bytes"]
+    draws.uri_bytes[rows], draws.is_along[rows] = events["uri_bytes"], frames.is_along.take(at)
     draws.scores[rows] = cut_objects(frames.data, frames.scores_at.take(at), frames.score_bytes.take(at))
     draws.text[rows] = cut_objects(frames.data, frames.text_at.take(at), frames.text_bytes.take(at))
     state.vacate(rows)
     draws.ended.add(rows)
-    has_run = kind != DENIED
+    has_run = (kind != DENIED) & ~frames.is_along.take(at)
     return own.take(at.compress(has_run)), np.maximum(events["seconds"] - earlier_s, 0).compress(has_run)
 
 

@@ -5,14 +5,16 @@ import numpy as np
 from clippool.cell.columns import Array, Shortlist, totals, where
 from clippool.cell.decks import ROLLOUT_BITS
 from clippool.cell.state import State
-from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SEAT, OPEN, QUEUED, TRIAL
+from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SEAT, OPEN, QUEUED, RESERVED, TRIAL
 from clippool.wire.fleet import MAX_SEATS, Do, Happened
 
 
 def check(state: State) -> None:
     draws, jobs, workers, seats = state.draws, state.jobs, state.workers, state.seats
     phase, is_seated, is_unsent = draws.phase, draws.seat != NO_SEAT, draws.owed == Do.GRANT.value
-    is_awaited = _among(phase, QUEUED, LISTED, OPEN)
+    is_awaited = _among(phase, QUEUED, RESERVED, LISTED, OPEN)
+    runs, reserved = state.runs, state.reserved.draw[state.reserved.rows_of(np.arange(state.runs.capacity))]
+    is_counted, holds_slot = draws.is_busy & (draws.run == 0), runs.worker > 0
     seated, is_granted = where(is_seated), (phase == OPEN) | (phase == TRIAL)
     places = seats.first[draws.worker[seated]] + draws.seat[seated]
     rules: dict[str, bool | np.bool_ | Array] = {
@@ -20,15 +22,26 @@ def check(state: State) -> None:
         "jobs and workers are indexed": (jobs.count, workers.count)
         == (len(state.job_rows), len(state.worker_rows)),
         "each draw has a job": (jobs.stage[draws.job] > 0) == (phase > 0),
-        "each draw but a queued one has a worker": (workers.key[draws.worker] > 0) == (phase > QUEUED),
+        "each draw but a queued one has a worker": (workers.key[draws.worker] > 0)
+        == ((phase > QUEUED) & (phase != RESERVED)),
         "only an active job awaits draws": jobs.stage[draws.job[is_awaited | is_granted]] == ACTIVE,
         "a job's `left` is its deck and its awaited draws": (
             jobs.left == jobs.undealt + totals(draws.job, is_awaited, jobs.capacity)
         ),
         "only undealt rollouts are kept back": jobs.kept_back <= jobs.undealt,
-        "a job's busy draws are counted": jobs.busy == totals(draws.job, draws.is_busy, jobs.capacity),
+        "a job's busy draws are counted": jobs.busy
+        == totals(draws.job, is_counted, jobs.capacity) + totals(runs.job, holds_slot, jobs.capacity),
         "a worker's busy draws are counted": workers.busy
-        == totals(draws.worker, draws.is_busy, workers.capacity),
+        == totals(draws.worker, is_counted, workers.capacity)
+        + totals(runs.worker, holds_slot, workers.capacity),
+        "a run's members are counted": (
+            runs.open == totals(draws.run, _among(phase, LISTED, OPEN) & (draws.run > 0), runs.capacity)
+        ),
+        "only an awaited draw has a run": is_awaited | (draws.run == 0),
+        "a run lists its reserved draws": np.array_equal(np.sort(reserved), where(phase == RESERVED))
+        and np.array_equal(draws.run[reserved], np.arange(runs.capacity).repeat(state.reserved.size)),
+        "a run has a worker or one queued head": (runs.job > 0)
+        == holds_slot | (totals(draws.run, (phase == QUEUED) & (draws.run > 0), runs.capacity) == 1),
         "a draw that has ended is not busy": ~(draws.is_busy & (draws.told > Happened.STARTED.value)),
         "a draw has a seat once its grant is sent": (
             is_seated == (_among(phase, CLAIMED, ENDED) | is_granted & ~is_unsent)
@@ -63,7 +76,7 @@ def _next_draws(state: State) -> Array:
     """The job and rollout of each card, each queued rerun, and each open draw or family that may need one."""
     draws, decks = state.draws, state.decks
     rows = where(
-        (draws.phase == QUEUED)
+        _among(draws.phase, QUEUED, RESERVED)
         | ((draws.phase == LISTED) | (draws.phase == OPEN)) & (draws.rerun > 0) & (draws.family == 0)
     )
     own = where(state.families.job)

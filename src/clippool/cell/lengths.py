@@ -16,7 +16,7 @@ _LEAST_S = np.float32(2.0**LEAST_OCTAVE)
 
 
 class Running(NamedTuple):
-    """The open draws that were heard to start."""
+    """The open draws that were heard to start. Those that run together count as their first."""
 
     rows: Array
     worker: Array
@@ -27,7 +27,7 @@ class Running(NamedTuple):
     @classmethod
     def of(cls, state: State) -> "Running":
         draws = state.draws
-        rows = where((draws.phase == OPEN) & (draws.told == Happened.STARTED.value))
+        rows = where((draws.phase == OPEN) & (draws.told == Happened.STARTED.value) & ~draws.is_along)
         return cls(
             rows, draws.worker[rows], state.group_rows(rows), draws.age[rows], bins_of(draws.age[rows])
         )

@@ -100,8 +100,6 @@ def waiting_for(state: State, job: int, now: float) -> str | None:
         return "a cross-check of its workers, since some may score wrongly: see `clippool workers`"
     if jobs.stage[job] != ACTIVE or jobs.refusal[job] or not jobs.left[job]:
         return jobs.refusal[job]
-    if not _are_able(state, job, now).any() and (_are_live(state, now) & state.workers.is_refused).any():
-        return "a worker whose function is marked @clippool.rollout: this scheduler runs no other"
     if awaited := versions.awaited(state, job, _are_live(state, now)):
         return awaited
     if jobs.is_out[job]:

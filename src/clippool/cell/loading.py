@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import backups, decks, families, goals, lengths, limits, records, scores, versions
+from clippool.cell import backups, decks, families, goals, lengths, limits, records, runs, scores, versions
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -62,12 +62,13 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         group_of = spec.group_index()
         is_fresh = ~loaded.is_done
         is_fresh[loaded.draws.array["rollout"]] = False
+        begun = runs.split_off(loaded, is_fresh, jobs.per_shard.item(job))
         decks.begin(state, job, is_fresh)
         if spec.stop:
             jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded.is_done)
         if loaded.draws.rows:
             state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
-            _read_draws(state, job, loaded, group_of, now)
+            _read_draws(state, job, loaded, begun, group_of, now)
         if loaded.sample.rows:
             _learn(
                 state,
@@ -83,7 +84,16 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     names, on_error = tuple(spec.metrics or ()), _by_name(spec, spec.score_on_error)
     params = msgspec.json.encode(spec.params)
     brief = Brief(
-        loaded.id, spec.rollout_seed, per_shard, params, names, spec.from_job, spec.cleanup_s, on_error
+        loaded.id,
+        spec.rollout_seed,
+        per_shard,
+        params,
+        names,
+        spec.from_job,
+        spec.cleanup_s,
+        on_error,
+        None,
+        spec.seeded,
     )
     packed = msgspec.msgpack.encode(brief)
     jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed
@@ -126,8 +136,11 @@ def _packed(spec: Spec, declared: dict[str, float] | None) -> bytes:
     )
 
 
-def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: float) -> None:
-    """Each open draw is awaited. A rollout with no score and no open draw gets a rerun."""
+def _read_draws(state: State, job: int, loaded: Loaded, begun: Array, group_of: Array, now: float) -> None:
+    """Each open draw is awaited. A rollout with no score and no open draw gets a rerun.
+
+    The `begun` rollouts have had no draw, but others of their shards have, in a run.
+    """
     draws, table, is_real = state.draws, loaded.draws.array, ~loaded.is_void
     rollouts, stage, cause = table["rollout"], table["stage"], table["cause"]
     whose = (is_first := are_first(rollouts)).cumsum() - 1
@@ -135,7 +148,8 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
     is_scored = is_real & (stage == Stage.SCORED.value)
     is_loss = is_real & (stage == Stage.LOST.value)
     is_death = is_loss & table["cut_short"]
-    is_failure = is_loss & ~is_death & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
+    is_failure = is_loss | is_real & (stage == Stage.DENIED.value)
+    is_failure &= ~is_death & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
     failures, deaths, scored = (np.bincount(whose, one) for one in (is_failure, is_death, is_scored))
     is_short = (scored == 0) & ~loaded.is_done[rollouts[last]]
     opened = where(is_real & (stage == Stage.GRANTED.value))
@@ -164,8 +178,13 @@ def _read_draws(state: State, job: int, loaded: Loaded, group_of: Array, now: fl
     state.occupy(listed, _workers_of(state, table["runner"][opened], loaded.draws, now))
     if len(opened) > np.count_nonzero(is_short) - len(queued) or not is_short[whose[opened]].all():
         families.adopt(state, listed, following[: len(opened)], best[whose[opened]])
-    state.jobs.left[job] += len(rows)
-    draws.queued.add(queued)
+    fresh = draws.add(len(begun))
+    draws.phase[fresh], draws.job[fresh], draws.rollout[fresh] = QUEUED, job, begun
+    draws.group[fresh] = group_of[begun // state.jobs.per_shard[job]]
+    state.jobs.left[job] += len(rows) + len(fresh)
+    draws.queued.add(queued := np.concatenate([queued, fresh]))
+    if state.has_shard_workers:
+        runs.adopt(state, listed, queued)
     if is_scored.any():
         _learn(state, job, later := loaded.draws.take(where(is_scored)), group_of, 1)
         scores.tally_shards(

@@ -12,7 +12,10 @@ from clippool.cell.tables import ACTIVE, CLAIMED, ENDED, LISTED, NO_SESSION, OPE
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Do
 
-_FROM_TABLE = "generation", "group", "rerun", "failures", "deaths", "has_failed", "is_recorded", "family"
+_FROM_TABLE = (
+    *("generation", "group", "rerun", "failures", "deaths", "has_failed"),
+    *("is_recorded", "family", "is_follower"),
+)
 
 
 def match(state: State, now: float) -> None:
@@ -49,6 +52,7 @@ def _pair(state: State, rows: Array) -> None:
         column = getattr(draws, name)
         column[claimed] = column[listed]
     draws.phase[claimed] = OPEN
+    state.enlist(claimed, draws.run[listed])
     draws.age[claimed] = np.where(
         draws.is_busy[claimed], np.fmax(draws.age[claimed], draws.age[listed]), draws.age[claimed]
     )

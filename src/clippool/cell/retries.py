@@ -188,7 +188,8 @@ def due_reruns(state: State, now: float) -> Array:
         _excuse(
             state, spent[is_awaited & ((now > draws.at[spent] + trial_s) | (state.workers.slots[loser] == 0))]
         )
-    ending.give_up(state, rows[is_spent])
+    if len(spent := rows[is_spent]):  # a shard function cannot skip a rollout
+        ending.give_up(state, np.concatenate([spent, state.disband(spent)]))
     return rows.compress(~is_spent & ~has_no_try)
 
 

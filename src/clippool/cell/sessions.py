@@ -30,7 +30,9 @@ def greet(state: State, links: Array, frames: Frames, hellos: Mapping[int, Hello
     for at in places.tolist():
         info, link, session = hellos[at].worker, links.item(at), heads["session"].item(at)
         version = info.task_version or info.code or ""
-        runner = Runner(info.name, info.team or "", info.token, info.run_id or "", version)
+        runner = Runner(
+            info.name, info.team or "", info.token, info.run_id or "", version, None, info.form != "rollout"
+        )
         worker = state.worker_row(runner.key, runner, now)
         if session <= workers.session.item(worker) or state.link_rows.get(link) in greeted:
             continue
@@ -41,12 +43,9 @@ def greet(state: State, links: Array, frames: Frames, hellos: Mapping[int, Hello
         workers.link[worker], workers.session[worker], workers.info[worker] = link, session, info
         workers.is_linked[worker], state.link_rows[link], greeted[worker] = True, worker, hellos[at]
         workers.zone[worker] = key_of(info.zone)
-        workers.is_refused[worker] = info.form != "rollout"
+        workers.is_stepwise[worker] = info.form == "generator"
         workers.account[worker] = state.accounts.row((info.name, info.team))
-        workers.runs_shards[worker], state.accounts.used_at[workers.account[worker]] = (
-            info.form != "rollout",
-            now,
-        )
+        state.accounts.used_at[workers.account[worker]] = now
         state.eligibility.add_worker(worker)
     if greeted:
         rows = np.fromiter(greeted, np.intp, len(greeted))

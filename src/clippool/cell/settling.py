@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from clippool.cell import ending, lengths, retries, scores, slow, trials
+from clippool.cell import ending, lengths, retries, run_ends, scores, slow, trials
 from clippool.cell.columns import Array
 from clippool.cell.state import State
 from clippool.cell.tables import ENDED, OPEN, TRIAL
@@ -25,6 +25,8 @@ def settle(state: State, now: float) -> None:
     if (is_trial := draws.phase[rows] == TRIAL).any():
         trials.judge(state, rows[is_trial], now)
         rows = rows[~is_trial]
+    if state.has_shard_workers:
+        rows = run_ends.settle(state, rows, now)
     is_scored = draws.told[rows] == SCORED
     if is_scored.any():
         _count(state, rows[is_scored], now)
@@ -38,7 +40,8 @@ def _count(state: State, rows: Array, now: float) -> None:
     is_sound &= state.workers.allowance.take(worker) == np.inf
     state.workers.last_job[worker] = jobs = draws.job.take(rows)
     state.jobs.scored_at[jobs] = now
-    slow.note_ended(state, worker, groups, seconds, is_finished=True)
+    is_sound &= (is_timed := ~draws.is_along.take(rows))
+    slow.note_ended(state, worker[is_timed], groups[is_timed], seconds[is_timed], is_finished=True)
     lengths.tally(state, groups[is_sound], seconds[is_sound])
     retries.note_success(state, rows, now)
     np.add.at(state.workers.shards, worker, shards := 1 / state.jobs.per_shard[draws.job[rows]])

@@ -11,7 +11,10 @@ from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
 from clippool.cell.strikes import Strikes
 from clippool.cell.tables import (
+    LISTED,
+    NO_LIMIT,
     NO_SEAT,
+    OPEN,
     UNREAD,
     Decks,
     DrawTable,
@@ -21,11 +24,13 @@ from clippool.cell.tables import (
     LimitTable,
     Moments,
     Names,
+    Reserved,
+    RunTable,
     Seats,
     Shards,
     WorkerTable,
 )
-from clippool.model.draws import Runner
+from clippool.model.draws import Runner, Stage
 from clippool.wire.fleet import Do
 
 
@@ -36,6 +41,8 @@ class State:
         self.families, self.limits, self.began_at = FamilyTable(), LimitTable(), now
         self.seats, self.decks, self.names = Seats(), Decks(), Names()
         self.groups, self.moments, self.shards = Groups(), Moments(), Shards()
+        self.runs, self.reserved = RunTable(), Reserved()
+        self.has_shard_workers = False  # or has ever had
         self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, leader_id)
@@ -78,7 +85,8 @@ class State:
             worker = self.worker_rows[key] = workers.add(1).item()
             workers.key[worker], workers.joined_at[worker] = key, now
             workers.listened_s[worker] = self.listened_s
-            self.journal.runners[key] = runner
+            self.journal.runners[key], workers.runs_shards[worker] = runner, runner.runs_shards
+            self.has_shard_workers |= runner.runs_shards
             self.seats.fit(workers.capacity)
         return worker
 
@@ -106,18 +114,75 @@ class State:
         found: Array = self.groups.first.take(self.draws.job.take(rows)) + self.draws.group.take(rows)
         return found
 
+    def grant(self, rows: Array, workers: Array, now: float) -> None:
+        draws = self.draws
+        draws.phase[rows], draws.at[rows] = OPEN, now
+        draws.session[rows] = self.workers.session.take(workers)
+        draws.generation[rows] = self.jobs.generation.take(draws.job.take(rows))
+        draws.rerun[rows], draws.loser[rows] = draws.draw.take(rows) + 1, 0
+        draws.owe(rows, Do.GRANT)
+        draws.aged.add(rows)
+        self.occupy(rows, workers)
+        self.journal.write(rows, Stage.GRANTED)
+
     def occupy(self, rows: Array, workers: Array) -> None:
         """These draws become busy, on these workers."""
         self.draws.worker[rows], self.draws.is_busy[rows] = workers, True
-        np.add.at(self.workers.busy, workers, 1)
-        np.add.at(self.jobs.busy, self.draws.job[rows], 1)
+        if self.runs.count:
+            run = self.draws.run.take(rows)
+            np.add.at(self.runs.open, run.compress(run), 1)
+        self._count_busy(rows, 1)
 
     def vacate(self, rows: Array) -> None:
         """These draws are no longer busy, if they were."""
         if len(rows := rows.compress(self.draws.is_busy.take(rows))):
             self.draws.is_busy[rows] = False
-            np.subtract.at(self.workers.busy, self.draws.worker[rows], 1)
-            np.subtract.at(self.jobs.busy, self.draws.job[rows], 1)
+            self._count_busy(rows, -1)
+
+    def _count_busy(self, rows: Array, change: int) -> None:
+        """A run counts as one, in place of its members."""
+        if self.runs.count:
+            rows = rows.compress(self.draws.run.take(rows) == 0)
+        np.add.at(self.workers.busy, self.draws.worker[rows], change)
+        np.add.at(self.jobs.busy, self.draws.job[rows], change)
+
+    def hold_slots(self, runs: Array, workers: Array) -> None:
+        self.runs.worker[runs], self.runs.wanted[runs] = workers, NO_LIMIT
+        np.add.at(self.workers.busy, workers, 1)
+        np.add.at(self.jobs.busy, self.runs.job[runs], 1)
+
+    def free_slots(self, runs: Array) -> None:
+        np.subtract.at(self.workers.busy, self.runs.worker[runs], 1)
+        np.subtract.at(self.jobs.busy, self.runs.job[runs], 1)
+        self.runs.worker[runs] = self.runs.wanted[runs] = 0
+
+    def enlist(self, rows: Array, runs: Array) -> None:
+        """These open draws become members of these runs, or of none."""
+        rows, runs = rows.compress(runs), runs.compress(runs)
+        self._count_busy(rows.compress(self.draws.is_busy.take(rows)), -1)
+        self.draws.run[rows], self.runs.wanted[runs] = runs, NO_LIMIT
+        np.add.at(self.runs.open, runs, 1)
+
+    def discharge(self, rows: Array) -> None:
+        """These draws leave their runs. One that still cleans up counts by itself."""
+        draws = self.draws
+        if self.runs.count and len(rows := rows.compress(draws.run.take(rows))):
+            phase = draws.phase.take(rows)
+            np.subtract.at(
+                self.runs.open, draws.run.take(rows).compress((phase == OPEN) | (phase == LISTED)), 1
+            )
+            draws.run[rows] = 0
+            self._count_busy(rows.compress(draws.is_busy.take(rows)), 1)
+
+    def disband(self, heads: Array) -> Array:
+        """Ends any queued runs that these stand for, and returns their other draws."""
+        draws, reserved = self.draws, self.reserved
+        heads = heads.compress(draws.run.take(heads))
+        rows = reserved.draw.take(reserved.rows_of(own := draws.run.take(heads)))
+        draws.loser[rows] = draws.loser.take(heads).repeat(reserved.size.take(own))
+        draws.run[heads] = draws.run[rows] = reserved.size[own] = 0
+        self.runs.free(own)
+        return rows
 
     def unseat(self, rows: Array) -> None:
         rows = rows[self.draws.seat[rows] != NO_SEAT]
@@ -128,12 +193,18 @@ class State:
         if len(rows):
             self.vacate(rows)
             self.unseat(rows)
+            self.discharge(rows)
             self.draws.free(rows)
 
     def clear_job(self, job: int) -> None:
         """Give back the ranges of a job that is no longer active."""
         for arena in self.by_job:
             arena.size[job] = 0
+        if self.runs.count and len(own := where(self.runs.job == job)):
+            self.discharge(where(self.draws.job == job))
+            self.free_slots(own.compress(self.runs.worker.take(own)))
+            self.reserved.size[own] = 0
+            self.runs.free(own)
         self.jobs.left[job] = self.jobs.undealt[job] = self.jobs.kept_back[job] = 0
         self.jobs.packs[job] = self.jobs.looks[job] = None
         if self.families.count and len(own := where(self.families.job == job)):

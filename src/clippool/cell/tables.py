@@ -16,6 +16,7 @@ CLAIMED = 3  # its worker says that it holds it, and the table has not been cons
 OPEN = 4  # it is open in the table, and its worker holds it or is about to
 ENDED = 5  # the table awaits nothing of it, but its worker still holds it
 TRIAL = 6  # it never counts, so the table has no row for it
+RESERVED = 7  # it is not granted yet, and waits for its turn in a run
 
 # A job's stage
 UNREAD = 1  # it awaits an `add` or a `remove`
@@ -47,6 +48,8 @@ class DrawTable(Table):
     session = column(np.uint32)
     generation = column(np.uint32)
     at = column(np.float64)  # when it was granted, or when a queued one is due
+    run = column(np.intp)  # see `runs`
+    is_follower = column(bool)  # it is not the first of its run
     family = column(np.intp)  # while it is open, if its rollout has copies
 
     # Its rollout's past, which passes to its rerun
@@ -64,6 +67,7 @@ class DrawTable(Table):
     began = column(np.float64)  # by its worker's clock
     age = column(np.float32)  # at its worker's last frame or its end. 0 before its start, and NaN if unknown
     is_recorded = column(bool)  # as evidence on its worker, or is not to be
+    is_along = column(bool)  # it starts and ends with an earlier draw of its run, so its length says nothing
     cause = column(np.uint8)
     retry_s = column(np.float32)
     scores = column(object, b"")
@@ -125,6 +129,9 @@ class JobTable(Table):
     on_timeout = column(object, b"")
 
     packs = column(object, None)  # the rest of its deck. See `decks`
+    is_by_shard = column(bool)  # so are its cards, since a shard function has been dealt some
+    shard_cards = column(np.intp, 1)  # the most that one shard has
+    is_granted_whole = column(bool)  # a generator gets all of its shard's grants at once
     undealt = column(np.intp)  # its rollouts that have had no draw
     kept_back = column(np.intp)  # the last of those, which are past the look that its goal has come to
     looks = column(object, None)  # `goals.Looks`
@@ -186,7 +193,9 @@ class WorkerTable(Table):
     asked_at = column(np.float64, -math.inf)  # when the first frame since its last answer came
     slots = column(np.intp)
     has_left = column(bool)
-    is_refused = column(bool)  # its function is not one of single rollouts
+    runs_shards = column(bool)  # its function is a shard function
+    is_stepwise = column(bool)  # and a generator
+    run_size = column(np.intp, NO_LIMIT)  # the rollouts of its last run's shard
 
     clock_s = column(np.float64, -math.inf)  # of its last frame
     offset_s = column(np.float64, math.inf)  # our clock less its own, for a frame that met no delay
@@ -259,6 +268,27 @@ class LimitTable(Table):
     lapses_at = column(np.float64, -math.inf)
     full_at = column(np.float64, -math.inf)
     shares = column(object, None)  # its own `Shares`
+
+
+class RunTable(Table):
+    """A row for each call of a shard function that serves several draws, or is to. See `runs`."""
+
+    job = column(np.intp)
+    worker = column(np.intp)  # or 0 while it is queued
+    attempt = column(np.uint32)  # the number of its head
+    open = column(np.intp)  # its members
+    wanted = column(np.intp)  # it needs attention once they are fewer
+    has_begun = column(bool)  # some member has ended
+    heard_at = column(np.float64)  # when one last did
+    is_whole = column(bool)  # its function does not wait for grants
+    is_broken = column(bool)
+    cause = column(np.uint8)  # for which this leader has stopped it
+
+
+class Reserved(Arena):
+    """By run: the draws that it has yet to be granted, in order."""
+
+    draw = column(np.intp)
 
 
 class Seats(Arena):

@@ -12,6 +12,7 @@ from clippool.cell.dealing import are_present, are_sound
 from clippool.cell.lengths import bins_of
 from clippool.cell.state import State
 from clippool.cell.tables import ENDED, NO_SEAT, TRIAL
+from clippool.model.causes import Cause
 from clippool.wire.fleet import Do, Happened
 
 FIRST_TRIAL, FIRST_REPLAY = 2**30, 3 * 2**29  # trials are numbered from here, and those of `replays`
@@ -71,6 +72,7 @@ def _grant(state: State, job: int, worker: int, now: float) -> None:
     """Of a rollout that is known to work. If there is none, or for a slow worker, of any."""
     if (rollout := state.jobs.sound_rollout[job]) < 0 or state.workers.slowness[worker] > 1:
         rollout = state.random.integers(state.jobs.size[job])
+    rollout -= rollout % state.jobs.per_shard[job] * state.workers.runs_shards[worker]  # it needs no replay
     grant(state, job, worker, np.array([rollout]), FIRST_TRIAL + int(state.random.integers(2**29)), now)
     state.journal.count_runs(np.array([job]))
 
@@ -114,6 +116,7 @@ def _learn(state: State, rows: Array, now: float) -> None:
     )
     has_worked = (told == Happened.SCORED.value) | is_declared
     has_run = (told != Happened.DENIED.value) & (told != Happened.HANDED_BACK.value)
+    has_run |= (told == Happened.DENIED.value) & (draws.cause[rows] >= Cause.CRASHED.value)  # in its set-up
     retries.note_success(state, rows[has_worked], now)
     is_quick = has_worked & _are_quick(state, rows)
     quick = draws.worker[rows[is_quick & (state.groups.count[state.group_rows(rows)] > 0)]]

@@ -40,10 +40,12 @@ def tidy(state: State) -> None:
         state.seats.size[is_spent] = 0
         workers.free(where(is_spent))
     limits.tidy(state)
-    for table in draws, jobs, workers, state.families:
+    for table in draws, jobs, workers, state.families, state.runs:
         table.shrink()
     state.seats.fit(workers.capacity)
     state.seats.shrink()
+    state.reserved.fit(state.runs.capacity)
+    state.reserved.shrink()
     for arena in state.by_job:
         arena.fit(jobs.capacity)
         arena.shrink()
