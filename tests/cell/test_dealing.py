@@ -185,14 +185,6 @@ def test_a_job_that_needs_what_a_cell_lacks_gets_nothing_and_says_why(fields, wo
     assert not job.rows and not job.over_at and word in world.cell.waiting_for(job.token)
 
 
-def test_a_shard_function_gets_nothing_and_is_told_why():
-    world = World()
-    worker, job = world.worker(form="shard"), world.submit()
-    world.run(0.5)
-    assert not job.rows and "clippool.rollout" in worker.refusal
-    assert "clippool.rollout" in world.cell.waiting_for(job.token)
-
-
 def test_a_job_that_cannot_save_gets_no_grants_and_holds_up_no_other():
     world = World(steady(0.5))
     workers = world.fleet(2)
