@@ -1,6 +1,5 @@
 """Shard functions, with the real workers' logic."""
 
-import math
 from random import Random
 
 import pytest
@@ -62,4 +61,4 @@ def test_under_any_faults_each_draw_that_began_is_counted_or_listed(seed):
     assert all(len(job.counted()) == job.size for job in jobs)
     world.run(10)
     state = world.cell._state
-    assert not state.runs.count and not state.jobs.busy.any() or world.loss
+    assert world.loss or not (state.runs.count or state.jobs.busy.any())

@@ -216,7 +216,6 @@ class WorkerTable(Table):
     is_odd = column(bool)
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
     account = column(np.intp)
-    runs_shards = column(bool)  # its function is not one of single rollouts
     has_records = column(bool)  # that are yet to be weighed
     scored = column(np.intp)
     counted = column(np.intp)  # `scored` at the last sweep
