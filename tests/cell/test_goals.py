@@ -71,3 +71,12 @@ def test_a_new_leader_goes_on_from_the_look_that_was_reached():
     world.new_leader()
     assert world.until(lambda: stop_of(job)) < 15 and len(world.starts) <= 2 * 759
     assert len({one.rollout for one in world.starts}) == len(world.starts)
+
+
+def test_a_job_whose_rule_raises_is_dealt_whole(monkeypatch):
+    monkeypatch.setattr(Rule, "advise", lambda *_: 1 / 0)
+    world = World(coin, turn_s=0.05)
+    world.fleet(4, 32)
+    job = world.submit(2000, 1, stop=Goal(half_width=0.3))
+    world.finish(most_s=12)
+    assert len(job.counted()) == 2000

@@ -4,7 +4,6 @@ import asyncio
 import math
 
 import pytest
-from clippool.scheduler.jobs.adviser import Adviser
 from msgspec.structs import replace
 
 from clippool.model.report import packed
@@ -159,8 +158,3 @@ def test_a_look_that_raises_stops_nothing_and_is_tried_again(monkeypatch):
         assert (await wait(world)).job.result.closed_by == "stopped"
 
     run(scenario)
-
-
-def test_a_scheduler_whose_rule_raises_deals_the_whole_job(monkeypatch):
-    monkeypatch.setattr(Rule, "met_at", fail)
-    assert Adviser(GOAL).review([], [], 0) == (False, 2000)

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.claiming import Claims
 from clippool.model.errors import Conflict, Deleted, Unavailable
 from clippool.model.presence import Presence
 from clippool.model.report import packed
@@ -145,7 +145,7 @@ def test_a_deleted_job_that_only_old_disks_have_is_never_scheduled_and_is_erased
         asked = Submission.of(Spec(1, 3600, task="a:b", params={"key": "a secret"}))
         _, entry = await world.call(lambda one: one.jobs.submit("j", asked), "n0/0")
         await delete(world, entry, "n0/0")  # as if the disks that had closed it were lost
-        assert isinstance(await world.call(lambda one: ScheduledJobs(one).so_far("j"), "n0/0"), Conflict)
+        assert isinstance(await world.call(lambda one: Claims(one).claim(entry), "n0/0"), Conflict)
         await asyncio.sleep(30)
         for process in world.processes.values():
             assert not process.reducer.state.jobs

@@ -1,15 +1,12 @@
-"""Reports that come at an awkward moment, or with a ticket that is not for counting."""
+"""Reports that come at an awkward moment."""
 
 import math
-
-from clippool.scheduler.messages import FIRST_TRIAL
-from clippool.scheduler.tickets import sign
 
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.reports import outranked
 from clippool.reducer.thinning import Thinning
-from clippool.server import reports, rollout_reads
+from clippool.server import rollout_reads
 from tests.reducer.staging import run
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team
@@ -47,15 +44,3 @@ def test_a_table_may_get_its_first_rollouts_while_it_is_thinned(monkeypatch):
     monkeypatch.setattr(outranked, "MIN_ROOM", 1)
     monkeypatch.setattr(outranked, "THINNED_BYTES", 1000)
     run(thinning)
-
-
-def test_the_ticket_of_a_trial_makes_no_report_count():
-    def is_assigned(attempt):
-        ticket = sign("secret", key_of("j"), 0, attempt, "w")
-        report = reports.Report(
-            job="j", shard=0, attempt=attempt, estimate=1, precision=1, n=1, ticket=ticket
-        )
-        ((_, assigned),) = reports._sorted_out(reports.Batch(worker="w", reports=[report]), "secret")[1]
-        return assigned
-
-    assert is_assigned(FIRST_TRIAL - 1) and not is_assigned(FIRST_TRIAL)

@@ -1,25 +1,17 @@
 """What the replicas keep of a worker's censored draws once that worker is put out."""
 
-from types import SimpleNamespace
-from unittest.mock import patch
-
 from msgspec.structs import replace
 
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
-from clippool.model.censoring import ageless
-from clippool.model.provenance import LostDraw, workers_of
+from clippool.model.causes import Cause
+from clippool.model.censoring import MIN_AGE_S
+from clippool.model.draws import Runner
+from clippool.model.provenance import LostDraw
 from clippool.model.tokens import Caller
+from tests.protocol.written import LOST, Row
 from tests.reducer.test_generations import scenario
-from tests.reducer.test_single_rollouts import LOSS, Team
-
-AGELESS = LostDraw(0, "preempted", 0.001)
-
-
-class Scheduler(Team):
-    async def save(self, rollouts):
-        return SimpleNamespace(
-            refused=await self.ask(lambda reducer: ScheduledJobs(reducer).save_rollouts(rollouts))
-        )
+from tests.reducer.test_held_draws import Leader, no_other_leader  # noqa: F401
+from tests.reducer.test_single_rollouts import LOSS, Team, pairs
+from tests.reducer.test_verdicts import close, route
 
 
 class Sender(Team):
@@ -27,88 +19,76 @@ class Sender(Team):
         return await self.ask(lambda reducer: reducer.rollouts.save(rollouts, Caller(frozenset({"admin"}))))
 
 
-async def after_a_redo(world):
-    """Worker "out" lost the first draws of shards 0 and 1, and ran the second of those again itself."""
-    team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
-    for shard, worker in enumerate(["sound", "out"]):
-        assert await team.send([(shard, 0)], worker=worker, lost=(LOSS,), dealt_to=("out", "")) == []
-    await team.call("redo", [], ["out"])
-    return team, await so_far(team)
+def draws(rollout, losers, scorer, first=0, **fields):
+    lost = {"stage": LOST, "cause": Cause.PREEMPTED, "seconds": 3}
+    rows = [Row(rollout, runner=Runner(name), **lost) for name in losers] + [
+        Row(rollout, runner=Runner(scorer))
+    ]
+    return [row._replace(draw=first + at, **fields) for at, row in enumerate(rows)]
 
 
-async def so_far(team):
-    return await team.ask(lambda reducer: ScheduledJobs(reducer).so_far(team.job))
+async def leader_of(world, *rows):
+    leader = await Leader(world).submit(shards=3, rollouts_per_shard=1)
+    await leader.write(rows)
+    return leader
 
 
-@scenario
-async def test_a_redone_worker_is_no_runner_and_its_own_losses_go(world):
-    _, seen = await after_a_redo(world)
-    assert {name for source in seen.runners for name in workers_of(source)} == {"sound"}
-    assert not any(seen.voided_losses) and (seen.redone_in, seen.redos.named_in) == ({1: 1}, {})
-
-
-@scenario
-async def test_a_scheduler_can_list_a_stand_ins_losses_anew(world):
-    team, seen = await after_a_redo(world)
-    (stand_in,) = seen.stand_ins
-    assert not (await team.save([replace(stand_in, lost=(AGELESS,), generation=1)])).refused
-    seen = await so_far(team)
-    assert (await team.rollouts())[0, 0].lost == (AGELESS,)
-    assert seen.sources[0].lost == seen.stand_ins[0].lost == (replace(AGELESS, lost_by=("out", "")),)
+async def ages_in(leader, shard=0):
+    return [(one.lost_by[0], one.age_s) for one in (await leader.rollouts())[shard, 0].lost]
 
 
 @scenario
-async def test_each_new_list_of_a_stand_in_takes_more_ages_away_and_hides_no_later_loss(world):
-    team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
-    lost = [replace(LOSS, lost_by=(name, "")) for name in "ab"]
-    assert await team.send([(0, 0)], lost=tuple(lost), dealt_to=("a", "")) == []
-    for place in 1, 0:
-        (stand_in,), lost[place] = (await so_far(team)).stand_ins, ageless(lost[place])
-        assert not (await team.save([replace(stand_in, lost=tuple(lost))])).refused
-        assert (await team.rollouts())[0, 0].lost == tuple(lost)
-    await team.call("redo", [], ["w"])
-    lost.append(LostDraw(0, "error", 1, ("c", "")))
-    assert await team.send([(0, 0)], worker="d", lost=tuple(lost), dealt_to=("a", ""), generation=1) == []
-    assert (await team.rollouts())[0, 0].lost == tuple(lost)
+async def test_a_redone_workers_scores_go_and_so_do_the_ages_of_its_losses(world):
+    leader = await leader_of(world, *draws(0, ["out"], "sound"), *draws(1, ["out"], "out"))
+    await leader.call("redo", [], ["out"])
+    assert [one.worker for one in (await leader.rollouts()).values()] == ["sound"]
+    await leader.write(draws(1, [], "sound", 2, generation=1), generation=1)
+    assert await ages_in(leader, 0) == await ages_in(leader, 1) == [("out", MIN_AGE_S)]
 
 
 @scenario
-async def test_a_job_from_before_the_upgrade_can_drop_a_redone_workers_ages(world):
-    with patch("clippool.reducer.jobs.FORMAT", 10):
-        team, seen = await after_a_redo(world)
-    (stand_in,) = seen.stand_ins
-    assert not (await team.save([replace(stand_in, lost=(ageless(stand_in.lost[0]),), generation=1)])).refused
-    assert (await team.rollouts())[0, 0].lost == (AGELESS,)
+async def test_each_redo_takes_more_ages_away_and_hides_no_later_loss(world):
+    leader = await leader_of(world, *draws(0, "ab", "w"))
+    await leader.call("redo", [], ["b"])
+    assert await ages_in(leader) == [("a", 3), ("b", MIN_AGE_S)]
+    for name in "aw":
+        await leader.call("redo", [], [name])
+    await leader.write(draws(0, "c", "d", 3, generation=3), generation=3)
+    assert await ages_in(leader) == [("a", MIN_AGE_S), ("b", MIN_AGE_S), ("c", 3)]
 
 
 @scenario
-async def test_a_job_from_before_the_upgrade_keeps_a_sound_workers_age_when_its_stand_in_is_redone(world):
-    with patch("clippool.reducer.jobs.FORMAT", 11):
-        team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
-    assert await team.send([(0, 0)], worker="out", lost=(LOSS,), dealt_to=("sound", "")) == []
-    named = replace(LOSS, lost_by=("sound", ""))
-    assert (await so_far(team)).sources[0].lost == (named,)
-    await team.call("redo", [], ["out"])
-    seen = await so_far(team)
-    assert seen.redos.outlasting_all(seen.voided_losses) == {0: [named]}
+async def test_a_sound_workers_age_stays_when_its_stand_in_is_redone(world):
+    leader = await leader_of(world, *draws(0, ["sound"], "out"))
+    await leader.call("redo", [], ["out"])
+    await leader.write(draws(0, [], "next", 2, generation=1), generation=1)
+    assert await ages_in(leader) == [("sound", 3)]
 
 
 @scenario
-async def test_only_a_scheduler_names_a_lost_draws_worker_and_only_from_format_12_on(world):
-    named = replace(LOSS, lost_by=("out", ""))
-    for kind, format, kept in (Scheduler, 12, named), (Scheduler, 11, LOSS), (Sender, 12, LOSS):
-        with patch("clippool.reducer.jobs.FORMAT", format):
-            team = await kind(world, f"{kind.__name__}{format}").submit(shards=3, rollouts_per_shard=1)
-        assert await team.send([(0, 0)], lost=(named,)) == []
-        assert (await team.rollouts())[0, 0].lost == (kept,)
+async def test_a_sender_cannot_name_a_lost_draws_worker(world):
+    team = await Sender(world).submit(shards=3, rollouts_per_shard=1)
+    assert await team.send([(0, 0)], lost=(replace(LOSS, lost_by=("out", "")),)) == []
+    assert (await team.rollouts())[0, 0].lost == (LOSS,)
 
 
 @scenario
 async def test_a_redo_of_shards_keeps_their_censored_draws_as_unknown_unless_it_spares_no_report(world):
-    team = await Scheduler(world).submit(shards=3, rollouts_per_shard=1, task="t:f")
-    assert await team.send([(0, 0), (1, 0)], lost=(LOSS,)) == []
-    for shard in 0, 1:
-        await team.call("redo", [shard], [])
-    seen = await so_far(team)
-    assert seen.voided_losses == [{}, {0: [LostDraw(0, "preempted", 0)]}, {}]
-    assert (seen.redos.named_in, seen.redos.restarted_in) == ({0: 1, 1: 2}, 2)
+    leader = await leader_of(world, *draws(0, "v", "w"), *draws(1, "v", "w"))
+    await leader.call("redo", [0], [])
+    await leader.write(draws(0, [], "w", 2, generation=1), generation=1)
+    assert (await leader.rollouts())[0, 0].lost == (LostDraw(0, "preempted", 0, ("v", "")),)
+    await leader.call("redo", [0, 1], [])
+    await leader.write(
+        [*draws(0, [], "w", 3, generation=2), *draws(1, [], "w", 2, generation=2)], generation=2
+    )
+    assert await ages_in(leader, 0) == await ages_in(leader, 1) == []
+
+
+@scenario
+async def test_a_ban_voids_only_the_banned_workers_rollouts(world):
+    leader = await Leader(world).submit(shards=10, min_coverage=0.5, close="hold")
+    await leader.write([Row(at, runner=Runner("w" if at % 4 else "bad")) for at in range(40)])
+    await route(world, "/v1/workers/ban", {"worker": "bad"})
+    assert await close(world, "job") == (list(range(10)), ["bad"])
+    assert list(await leader.rollouts()) == pairs(rollouts=[1, 2, 3])

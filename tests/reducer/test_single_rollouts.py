@@ -7,7 +7,6 @@ from unittest.mock import AsyncMock, patch
 import pytest
 from msgspec.structs import replace
 
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.model.errors import Expired, Invalid
 from clippool.model.job import Failure
 from clippool.model.provenance import LostDraw
@@ -27,7 +26,6 @@ from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_late_gaps import set_clocks
 from tests.reducer.test_late_reports import NODES
-from tests.reducer.test_verdicts import close, route
 
 LOSS = LostDraw(0, "preempted", 3.0)
 
@@ -274,16 +272,6 @@ async def test_explaining_a_closed_jobs_shard_shows_all_its_late_rollouts_and_no
         assert [one.report.n for one in found[1::2]] == [4, 4]
 
 
-@scenario
-async def test_a_ban_voids_only_the_banned_workers_rollouts(world):
-    team = await Team(world).submit(task="a:b", min_coverage=0.5, close="hold")
-    rollouts = [ReportedRollout("job", *at, 1, worker="w" if at[1] else "bad", team="") for at in pairs()]
-    await team.ask(lambda reducer: ScheduledJobs(reducer).save_rollouts(rollouts))
-    await route(world, "/v1/workers/ban", {"worker": "bad"})
-    assert await close(world, "job") == (list(range(10)), ["bad"])
-    assert list(await team.rollouts()) == pairs(rollouts=[1, 2, 3])
-
-
 @pytest.mark.slow
 def test_counted_and_late_rollouts_are_repaired_backed_up_and_expired_as_reports_are(tmp_path, monkeypatch):
     async def lose_every_disk_in_turn(world):
@@ -442,21 +430,6 @@ async def test_a_smaller_plan_still_lacks_its_planned_rollouts_and_keeps_their_l
     await new.call("end_map")
     result = await new.result()
     assert (result.rollouts, result.unscored, result.redrawn) == (11, 9, {LOSS.cause: 1})
-
-
-@scenario
-async def test_a_new_scheduler_learns_every_saved_score_and_loss(world):
-    team = await Team(world).submit()
-    await team.send([*pairs([0]), (1, 0)], seconds=2, team="", lost=())
-    await team.send_whole([2])
-    for count in 2, 1:
-        await team.send([(1, 3)], scores=None, lost=(LOSS,) * count, is_pending=True)
-    so_far = await team.ask(lambda reducer: ScheduledJobs(reducer).so_far("job"))
-    assert (list(so_far.shards), list(so_far.rollouts)) == ([0, 2], [1])
-    assert so_far.rollouts[1] == [
-        ReportedRollout("job", 1, 0, (score(1, 0),), worker="w", seconds=2, lost=(), team=""),
-        ReportedRollout("job", 1, 3, lost=(LostDraw(3, "preempted", 3),) * 2, is_pending=True),
-    ]
 
 
 @scenario

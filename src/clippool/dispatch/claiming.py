@@ -54,6 +54,7 @@ class Claims:
     def __init__(self, reducer: Reducer) -> None:
         self._peers, self._maps, self._quorum = reducer.peers, reducer.maps, reducer.quorum
         self._tasks, self._unsent = reducer.tasks, list[_Try]()
+        self._amendments = reducer.state.amendments
 
     async def claim(self, entry: Entry) -> tuple[int, Reading]:
         """The epoch that a quorum has promised, and what it held. All of that is then on a quorum."""
@@ -65,7 +66,8 @@ class Claims:
                 self._tasks.spawn(self._send())
             self._unsent.append(one)
             await within(timeout_s, one.done)
-            if one.is_closed:
+            # A deleted job is open again if only an old disk is left of it, until its replicas cancel it.
+            if one.is_closed or self._amendments.is_deleted(key, entry):
                 raise Conflict(f"job {entry.id!r} has closed")
             if held := dict(one.agreeing()):
                 reading = Reading(entry, epoch, list(held.values()))

@@ -6,6 +6,8 @@ Each also asserts that its events really happened, in `expect`. Jobs are led by 
 import asyncio
 from collections import Counter
 
+import pytest
+
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
@@ -333,6 +335,60 @@ class JobClosesWithoutAnOverdueDraw(History):
     def expect(self, rows):
         assert any(row.cause == Cause.OVERDUE for row in rows)
         assert self.story.closed.job.status == "final"
+
+
+class LinkIsCutOneWay(History):
+    """Each node has a worker of twelve tasks, whose leaders are where the nodes' own views put them."""
+
+    cut = (("n0", "n1"),)
+
+    async def unfold(self):
+        self._fleet.tasks = tasks = [f"t:f{number}" for number in range(12)]
+        one_draw = {"shards": 1, "rollouts_per_shard": 1, "redundancy": "none"}
+        self.stories = [await self._teams.submit(one_draw | {"task": task}, 1) for task in tasks]
+        self._world.cuts.update(self.cut)
+        workers = [self._fleet.add(shape=(1, 12), gate=gate) for gate in range(3)]
+        await asyncio.sleep(8)
+        for task in tasks:
+            [process] = (one for one in self._world.processes.values() if task in one.reducer.cells.leaders)
+            assert len(process.reducer.cells.leaders[task].cell.statuses(process.loop.time())) == len(workers)
+        assert all(story.closed for story in self.stories)
+        self._world.cuts.subtract(self.cut)
+
+    def expect(self, rows):
+        assert all(sum(bool(run.begun) for run in one.runs.values()) == 1 for one in self.stories)
+        assert not losses(rows)
+
+
+class LinkIsCutBothWays(LinkIsCutOneWay):
+    cut = ("n0", "n1"), ("n1", "n0")
+
+
+class LastRolloutHangsPastTheDeadline(History):
+    """The scores that the job has saved give it its coverage."""
+
+    min_coverage, status = 0.9, "final"
+
+    async def unfold(self):
+        self._fleet.add(shape=(1, 1)).hangs_from = 9
+        spec = {"shards": 1, "rollouts_per_shard": 10, "redundancy": "none", "rollout_timeout_s": 100}
+        self.story = await self._teams.submit(
+            spec | {"deadline_s": 9, "min_coverage": self.min_coverage}, 0.2
+        )
+        await self.until(lambda: self.story.closed)
+
+    def expect(self, rows):
+        result, scores = (
+            self.story.closed.job.result,
+            [row.scores[0] for row in rows if row.stage == Stage.SCORED],
+        )
+        assert (self.story.closed.job.status, result.closed_by) == (self.status, "deadline")
+        assert (result.unscored, result.rollout_coverage) == (1, pytest.approx(0.9))
+        assert result.estimate == (pytest.approx(sum(scores) / 9) if self.status == "final" else None)
+
+
+class LastRolloutHangsPastTheDeadlineAndIsNeeded(LastRolloutHangsPastTheDeadline):
+    min_coverage, status = 0.95, "incomplete"
 
 
 HISTORIES = {name: one for name, one in globals().items() if History in getattr(one, "__mro__", ())[1:]}

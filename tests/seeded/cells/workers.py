@@ -39,6 +39,7 @@ class Worker:
         self.stamp, self.connection, self.weather, self.cuts = Stamp(team), None, Weather(), Counter()
         self.troubles, self.died_at = Spells(world), math.inf
         self.is_broken = False  # so that all its draws fail
+        self.hangs_from = math.inf  # so many of its draws end
         self.held_up = None  # while it is a list, answers are put there in place of arriving
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e4))
         run_id, slots = f"{world.random.getrandbits(32):x}", math.prod(shape)
@@ -123,6 +124,8 @@ class Worker:
             end.scores[-1] = None
         elif mishap == "hang":
             seconds = random.choice(HANG_S)
+        if len(self._virtual.begun) >= self.hangs_from:
+            seconds = 1e6
         if 0 < grant.timeout_s < seconds:
             return grant.timeout_s, Ended(0, 0, Happened.FAILED, [], Cause.TIMEOUT, "timed out")
         return seconds, end
