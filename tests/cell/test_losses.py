@@ -6,7 +6,7 @@ import pytest
 
 from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.draws import Stage
-from clippool.wire.fleet import Happened
+from clippool.wire.fleet import Happened, Leaving
 from tests.cell.fleet import Run
 from tests.cell.test_frames import started
 from tests.cell.world import World, steady
@@ -24,6 +24,18 @@ def test_a_worker_that_leaves_loses_only_what_it_began_and_at_once():
     assert kinds_of(job) == {("PREEMPTED", False, None): 4} and not leaving.running
     assert all(row.seconds > 1 for row in job.lost) and job.at_stage(Stage.DENIED)
     assert [one.name for one in world.cell.statuses(world.now)] == ["w1"]
+    world.finish()
+
+
+def test_a_worker_that_is_killed_while_it_drains_was_preempted():
+    world = World(steady(8))
+    dead, *_ = world.fleet(3, 6)
+    job = world.submit(18, 1)
+    world.run(2)
+    dead.send(is_leaving=Leaving.SOON)
+    dead.die()
+    world.until(lambda: job.lost)
+    assert kinds_of(job) == {("PREEMPTED", False, None): 6}
     world.finish()
 
 

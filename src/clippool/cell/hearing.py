@@ -8,7 +8,7 @@ from clippool.cell.frames import Frames
 from clippool.cell.state import State
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_DEADLINE_S
-from clippool.wire.fleet import Happened
+from clippool.wire.fleet import Happened, Leaving
 from clippool.wire.work import MAX_RETRY_S
 
 STARTED, DENIED = Happened.STARTED.value, Happened.DENIED.value
@@ -52,8 +52,10 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     ends, last_s = np.bincount(own, minlength=len(heard)), np.bincount(own, last_s, len(heard))
     pace.note(state, heard, waited_s, ends * is_next, ran_s + last_s * is_next, ages_s.max(initial=0), now)
     state.heard_at = now
-    if heads["is_leaving"].any():
-        _leave(state, heard[heads["is_leaving"]])
+    if heads["leaving"].any():
+        workers.has_notice[heard] |= heads["leaving"] > 0
+        if len(gone := heard[heads["leaving"] == Leaving.NOW.value]):
+            _leave(state, gone)
 
 
 def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Array]:

@@ -53,7 +53,7 @@ class Silence:
         since_s = np.maximum(workers.listened_s, state.returned_s * (workers.session == NO_SESSION))
         silent_s = (state.listened_s - since_s - state.lag_s) * (workers.key != 0)
         if len(late := where(silent_s > LEASE_S)):
-            silent = where((silent_s > SILENT_S) & (workers.fate == 0) & ~workers.has_left)
+            silent = where((silent_s > SILENT_S) & (workers.fate == 0) & ~workers.has_notice)
             self._expire(late, silent_s, self._leases_s(silent), silent, now)
 
     def _leases_s(self, silent: Array) -> Array:
@@ -90,7 +90,7 @@ class Silence:
         for worker in dead.tolist():
             state.hang_up(worker)
         workers.has_told_all[dead], workers.fate[dead] = False, PREEMPTED
-        if not len(dead := dead[~workers.has_left[dead]]):
+        if not len(dead := dead[~workers.has_notice[dead]]):
             return
         deaths = {worker: self._death(worker) for worker in {*silent.tolist(), *dead.tolist()}}
         since = min(one.heard_at for one in deaths.values()) - RECENT_S

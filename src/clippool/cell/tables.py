@@ -192,6 +192,7 @@ class WorkerTable(Table):
     is_unanswered = column(bool)
     asked_at = column(np.float64, -math.inf)  # when the first frame since its last answer came
     slots = column(np.intp)
+    has_notice = column(bool)  # it drains, or has left
     has_left = column(bool)
     runs_shards = column(bool)  # its function is a shard function
     is_stepwise = column(bool)  # and a generator

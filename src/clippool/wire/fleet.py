@@ -62,8 +62,14 @@ FRAME = Layout(
     text_bytes="I",
     hello_bytes="I",
     slots="H",  # that can run rollouts now, and one for each end that it keeps back. 0 while it drains
-    is_leaving="?",  # its last frame. It has told of the end of every draw that it began
+    leaving="B",  # `Leaving`
 )
+
+
+class Leaving(IntEnum):
+    NO = 0
+    NOW = 1  # this is its last frame. It has told of the end of every draw that it began
+    SOON = 2  # it drains. If it now falls silent, its machine was preempted, and no draw killed it
 
 
 class Happened(IntEnum):

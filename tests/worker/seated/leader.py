@@ -21,6 +21,7 @@ from clippool.wire.fleet import (
     Do,
     Happened,
     Hello,
+    Leaving,
 )
 
 
@@ -98,7 +99,8 @@ class Leader:
             return ANSWER.struct.pack(self.id, session, 0, self.beat_s, 0, 0, 0, 0, True)
         assert clock_s >= self.clock_s
         self._heard, self.frames, self.clock_s = number + 1, self.frames + 1, clock_s
-        self.slots, self.has_left = state
+        self.slots, self.leaving = state
+        self.has_left = self.leaving == Leaving.NOW
         for seat, seconds, retry_s, uri, trace, count, kind, cause in EVENT.struct.iter_unpack(
             frame[FRAME.size : scores_at]
         ):

@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from clippool.model.causes import Cause
-from clippool.wire.fleet import ANSWER, FRAME, Do, Happened
+from clippool.wire.fleet import ANSWER, FRAME, Do, Happened, Leaving
 from clippool.wire.work import WorkerInfo
 from clippool.worker.seated.messages import Ended
 from tests.worker.seated.leader import Leader
@@ -250,3 +250,14 @@ def test_slow_failures_are_kept_back_until_probes_show_whether_their_process_is_
     others = ["LOST ERROR"] * 3 if is_spoilt else ["FAILED ERROR", "FAILED ERROR", "SCORED"]
     assert [row.outcome for row in rows] == ["FAILED ERROR", *others]
     assert {round(row.seconds) for row in rows} == {60} and max(row.age_s for row in rows) < 60.001
+
+
+def test_a_worker_says_at_once_that_it_drains():
+    world = World(scoring(lambda: 60))
+    world.run(1)
+    world.leader.add()
+    world.run(2)
+    assert world.leader.leaving == Leaving.NO
+    world.machine.drain(world.now)
+    world.run(0.1)
+    assert world.leader.leaving == Leaving.SOON

@@ -115,7 +115,7 @@ class WorkerMachine:
         """Start no more, and leave once what is running has been handed in."""
         self._crew.is_leaving, self.frames_at = True, now
         for uplink in self._uplinks.values():
-            uplink.urgent_at, uplink.is_answered = now, False
+            uplink.urgent_at, uplink.is_answered, uplink.is_draining = now, False, True
             for draw in uplink.seats.values():
                 self._crew.recall(draw, now)
                 self._hurry(uplink, draw)

@@ -19,6 +19,7 @@ from clippool.wire.fleet import (
     Brief,
     Happened,
     Hello,
+    Leaving,
 )
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.seated.draw import Draw
@@ -46,6 +47,7 @@ class Uplink:
         self.briefs: dict[int, Brief] = {}
         self.leader = self.session = 0
         self.refusal = ""
+        self.is_draining = False
         self.is_answered = False  # in this session, and since the worker began to drain
         self.beat_at = -math.inf
         self.urgent_at = math.inf  # when a frame must go, apart from the beat
@@ -160,7 +162,8 @@ class Uplink:
     ) -> bytes:
         hello = self._hello() if self.leader and not self._sent else b""
         sizes = len(events), len(scores), len(text), len(hello)
-        head = FRAME.struct.pack(self.leader, clock_s, self.session, self._sent, *sizes, slots, last)
+        leaving = Leaving.NOW if last else Leaving.SOON if self.is_draining else Leaving.NO
+        head = FRAME.struct.pack(self.leader, clock_s, self.session, self._sent, *sizes, slots, leaving)
         self._sent += 1
         return b"".join([head, *events, struct.pack(f"<{len(scores)}d", *scores), text, hello])
 
