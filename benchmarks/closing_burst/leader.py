@@ -1,0 +1,82 @@
+"""Stands in for a task's leader: it writes ready-made draws straight to their replicas.
+
+So jobs of any kind fill in seconds, and all end in one turn. The real leader has no workers, and stays idle.
+"""
+
+import asyncio
+from collections import defaultdict
+from itertools import count
+
+import numpy as np
+
+from clippool.model.draws import packed_runners
+from clippool.model.spec import key_of
+from clippool.protocol.draws.batches import HEAD, Outcome
+from clippool.protocol.messages import GetMap, Map, ReadJob, Write, decode_envelope, encode
+from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.reports.names import distinct
+from clippool.server.network import TcpNetwork
+
+EPOCH = 1000  # above the real leader's
+
+
+class Leader:
+    def __init__(self, config):
+        self._network = TcpNetwork("benchmark", config.secrets.secret, None)
+        self._network.listen(self._on_frame, lambda reducer: None)
+        self._network.set_nodes(config.nodes)
+        self._reducers, self._numbers = list(reducers_of(config.nodes)), count(1)
+        self._calls, self._nonces, self._map = {}, {}, None
+
+    async def connect(self):
+        while not (
+            all(self._network.send(one, encode((0, 0, GetMap()))) for one in self._reducers) and self._map
+        ):
+            await asyncio.sleep(0.05)
+
+    def _on_frame(self, sender, frame):
+        number, _, message = decode_envelope(frame)
+        if isinstance(message, Map):
+            self._map = message.partition_map
+        elif number < 0:
+            self._calls.pop(-number).set_result(message)
+
+    async def _call(self, reducer, message):
+        answer = self._calls[number := next(self._numbers)] = asyncio.get_running_loop().create_future()
+        assert self._network.send(reducer, encode((number, self._map.version, message)))
+        return await answer
+
+    async def learn(self, job_id):
+        """Waits until every replica has the job."""
+        for reducer in self._map.placement_of(key := key_of(job_id)).reducers:
+            read = ReadJob(self._map.version, key, "entry")
+            while not (entry := getattr(await self._call(reducer, read), "entry", None)):
+                await asyncio.sleep(0.05)
+        self._nonces[key] = entry.nonce
+
+    def writes(self, parts, is_over=False):
+        """By reducer, of these `Draws` by job."""
+        own = defaultdict(list)
+        for job_id, draws in parts.items():
+            for reducer in self._map.placement_of(key := key_of(job_id)).reducers:
+                sizes = len(draws.array), len(draws.text), 0, draws.metrics
+                own[reducer].append(((key, self._nonces[key], EPOCH, 0, *sizes, is_over), draws))
+        return {reducer: self._write(*zip(*pairs, strict=True)) for reducer, pairs in own.items()}
+
+    def _write(self, heads, parts):
+        columns = (b"".join(getattr(one, name) for one in parts) for name in ("rows", "scores", "text"))
+        runners = {key: one.runners[key] for one in parts for key in distinct(one.array["runner"]).tolist()}
+        return Write(
+            self._map.version, np.array(list(heads), HEAD).tobytes(), *columns, b"", packed_runners(runners)
+        )
+
+    async def send(self, writes, must_be_taken=True):
+        async def send(reducer, write):
+            while (
+                set(outcomes := (await self._call(reducer, write)).outcomes) != {Outcome.TAKEN}
+                and must_be_taken
+            ):
+                assert set(outcomes) <= {Outcome.TAKEN, Outcome.RETRY}, outcomes
+                await asyncio.sleep(0.05)
+
+        await asyncio.gather(*map(send, writes, writes.values()))
