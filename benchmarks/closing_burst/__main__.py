@@ -151,7 +151,7 @@ class Run:
     async def million(self):
         one, other = jobs = await self.fill(shape := SHAPES["1,000,000"], 2)
         peek = await self.read("a peek", one.handle.peek)
-        assert abs(peek.estimate - one.expected.estimate) < 1e-3
+        assert abs(peek.provisional_estimate - one.expected.estimate) < 1e-3
         await self.in_turn(jobs, options.settle_s)
         assert len(await self.read("an export", one.handle.rollouts)) == shape.shards * shape.per_shard
         await self.read("a comparison", lambda: self.client.compare(one.handle.id, other.handle.id))
