@@ -211,7 +211,7 @@ def fuzz(seed, rounds):
             assert at in placed or table.checksum == before[at]
             if at in placed and random.random() < 0.2:
                 copy = Rows(rollouts, np.array([(0.0, 1.0)] * metrics).tobytes())
-                columns = table.gather(np.arange(rollouts, dtype="<u4").tobytes(), b"", True, True)
+                columns = table.gather(np.arange(rollouts, dtype="<u4").tobytes(), b"", True, True)[:3]
                 known = dict.fromkeys(np.frombuffer(columns[0], DRAW)["runner"].tolist())
                 copy.merge(*columns, b"", known, *CODES)
                 assert (copy.count, copy.sums(), copy.sizes()) == (table.count, table.sums(), table.sizes())

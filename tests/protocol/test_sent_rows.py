@@ -133,7 +133,7 @@ def fuzz_sent(seed, rounds):
             table.forget_sent(mangled(random, np.array(random.choices(range(6)), "<u4").tobytes()))
         copy, held = Rows(6, ranges), table.gather(EVERY.astype("<u4").tobytes(), b"", True, False)
         rows = np.frombuffer(held[0], DRAW)
-        copy.merge(*held, b"", dict.fromkeys(rows["runner"].tolist()), *CODES)
+        copy.merge(*held[:3], b"", dict.fromkeys(rows["runner"].tolist()), *CODES)
         assert (copy.checksum, copy.sizes(), copy.sent) == (table.checksum, table.sizes(), table.sent)
         settled = table.gather(EVERY.astype("<u4").tobytes(), b"", random.random() < 0.5, False, True)[0]
         rows = (rows := np.frombuffer(settled, DRAW))[are_sent(rows) & (rows["stage"] == Stage.SCORED)]

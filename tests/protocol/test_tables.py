@@ -102,6 +102,7 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
         ("protocol._place", "protocol/test_intake.py"),
         ("protocol._place", "protocol/test_validation.py"),
         ("protocol.reports.draws._rows", "protocol/test_sent_rows.py"),
+        ("protocol.reports.draws._rows", "protocol/test_sealed_draws.py"),
         ("storage._sparse", "storage/test_sparse.py"),
     ],
 )

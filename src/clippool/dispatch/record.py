@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from clippool.dispatch.record_keeper import Evidence, Keeper
 from clippool.ledger.record import read_findings
+from clippool.model.draws import DRAW
 from clippool.model.errors import Unavailable
 from clippool.model.rows import Rows
 from clippool.protocol.consensus.burst import Patience
@@ -163,4 +164,4 @@ class Record:
 
 
 def _size_bytes(closed: Closed, reports: Reports) -> int:
-    return len(closed.body) + len(reports.rows) + len(reports.draws.rows)
+    return len(closed.body) + len(reports.rows) + reports.draws.count * DRAW.itemsize

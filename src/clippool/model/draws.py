@@ -18,6 +18,7 @@ score, then the longest pending list, and then a leader's rows, which have no sa
 """
 
 import hashlib
+from bisect import bisect_left
 from collections.abc import Container, Iterator, Mapping
 from enum import IntEnum
 
@@ -116,6 +117,14 @@ class Draws(msgspec.Struct, frozen=True, gc=False):
     metrics: int = 1
 
     @property
+    def count(self) -> int:
+        return len(self.rows) // DRAW.itemsize
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.rows) + len(self.scores) + len(self.text)
+
+    @property
     def array(self) -> DrawRows:
         return np.frombuffer(self.rows, DRAW)
 
@@ -130,6 +139,28 @@ class Draws(msgspec.Struct, frozen=True, gc=False):
         text = gather_text(self.text, (sizes.cumsum() - sizes).take(places), sizes.take(places))
         scores = self.score_matrix.take(places, axis=0)
         return Draws(rows.take(places).tobytes(), scores.tobytes(), text, self.runners, self.metrics)
+
+    def whole(self) -> "Draws":
+        """With its own columns. Those of a job that this replica has sealed are still in its table."""
+        return self
+
+    def for_folding(self) -> "Draws":
+        """Likewise, but it may lack the `uri`s."""
+        return self
+
+    def between(self, first: int, end: int) -> "Draws":
+        """Those of the rollouts with the numbers from `first` up to `end`."""
+        rows = self.array
+        start, stop = (bisect_left(rows["rollout"], number) for number in (first, end))
+        if stop - start == len(rows):
+            return self
+        text_bytes = int(text_sizes(rows[start:stop]).sum())
+        if start < len(rows) // 2:
+            text_from = int(text_sizes(rows[:start]).sum())
+        else:
+            text_from = len(self.text) - int(text_sizes(rows[start:]).sum())
+        text, scores = self.text[text_from : text_from + text_bytes], self.score_matrix[start:stop].tobytes()
+        return Draws(rows[start:stop].tobytes(), scores, text, self.runners, self.metrics)
 
     def slices(self, size_bytes: int) -> Iterator["Draws"]:
         """Its rows in order, about so many bytes at a time. Each slice has all the runners."""

@@ -46,7 +46,7 @@ class Answers:
     ) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
         self._admission, self._late, self._peers = admission, late, peers
-        self._archive, self._now = ports.archive, ports.clock.now
+        self._archive, self._now, self._offload = ports.archive, ports.clock.now, ports.offload
         # Each has a newer and an older generation. The older is dropped once its watchers have asked again,
         # or its submitters have forgotten their calls.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
@@ -145,7 +145,9 @@ class Answers:
     async def counted(self, key: int) -> Reports | None:
         """The job's counted reports. A large set is cached briefly, so that all its slices take one read."""
         if reports := counted_in_memory(self._state, key):
-            return reports
+            is_large = reports.draws.size_bytes > values.SLICE_BYTES
+            draws = await self._offload(reports.draws.whole) if is_large else reports.draws.whole()
+            return replace(reports, draws=draws) if draws.count else reports
         if key not in self._reads:
             self._reads[key] = asyncio.ensure_future(self._archive.counted(key))
         read, reports = self._reads[key], None

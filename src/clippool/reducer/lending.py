@@ -46,7 +46,7 @@ class Lending:
 
     async def pooled_by(self, sibling: str, sealed: Sealed) -> Closed:
         """Raises `Unavailable`."""
-        lean = sealed._replace(reports=replace(sealed.reports, uris=b""))
+        lean = sealed._replace(reports=replace(sealed.reports.for_folding(), uris=b""))
         body = await self._peers.call_extension(sibling, self._pool_name, encode(lean))
         return msgspec.msgpack.decode(body, type=Closed)
 

@@ -78,8 +78,8 @@ def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
 def pack_slices(reports: Reports, *, with_stamps: bool) -> list[bytes]:
     parts = _slices_of_rows(reports, with_stamps)
     if reports.size_bytes <= SLICE_BYTES:
-        parts = iter([replace(next(parts), draws=reports.draws)])
-    elif reports.draws.rows:
+        parts = iter([replace(next(parts), draws=reports.draws.whole())])
+    elif reports.draws.count:
         parts = chain(parts, _slices_of_draws(reports))
     return [pack_slice(part, lambda data: _compress(data, REPORTS_LEVEL)) for part in parts]
 

@@ -19,7 +19,7 @@ from clippool.protocol.job.verdicts import owed_a_redo
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.reports import values
-from clippool.protocol.reports.draws.table import ages_in
+from clippool.protocol.reports.draws.sealed import shown_ages
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
 from clippool.protocol.timing import TAKEOVER_S
@@ -402,7 +402,7 @@ class Round:
         # A job from a backup may have no reports to go with its digest. Replicas must not wait for them.
         sent = reports if with_reports and (not reports.is_empty or isinstance(value, Closed)) else None
         version, packed = self._replica.map.version, self._proposal.packed if with_reports else []
-        ages = ages_in(reports.draws.array) if reports.draws.rows and isinstance(value, Closed) else b""
+        ages = shown_ages(reports.draws) if reports.draws.count and isinstance(value, Closed) else b""
         return Accept(version, self.job.key, self.step, self.ballot, value, sent, checksum, packed, ages)
 
     def on_accepted(self, sender: str, now: float) -> None:

@@ -37,7 +37,7 @@ def weight(spec: Spec, reports: int, size_bytes: int) -> int:
 
 def weight_of(spec: Spec, reports: Reports) -> int:
     """With its draws, which `pooling_s` prices by the shards that they fill."""
-    drawn = min(len(reports.draws.array), spec.shards)
+    drawn = min(reports.draws.count, spec.shards)
     cells_bytes = replace(reports, draws=Draws()).size_bytes
     return weight(spec, len(reports.array), cells_bytes) + drawn
 

@@ -160,7 +160,7 @@ def _failed_shards(sealed: Sealed, in_draws: list[int]) -> int:
 
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
-    entry, note, stored = sealed.entry, sealed.note, sealed.reports
+    entry, note, stored = sealed.entry, sealed.note, sealed.reports.for_folding()
     folds = Folds(entry.spec, stored)
     reports, partial, failures = folds.figures, folds.partial, []
     if stored.draws.rows:

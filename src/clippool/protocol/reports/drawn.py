@@ -3,7 +3,6 @@
 The job's redos have been applied to these rows already, so none is void.
 """
 
-from bisect import bisect_left
 from typing import NamedTuple
 
 import numpy as np
@@ -78,18 +77,7 @@ def _lost_rows(rows: DrawRows, places: Ints, open_as: Cause) -> LostRows:
 
 def draws_between(draws: Draws, first: int, end: int) -> Draws:
     """Those of the rollouts with the numbers from `first` up to `end`."""
-    rows = draws.array
-    start, stop = (bisect_left(rows["rollout"], number) for number in (first, end))
-    if stop - start == len(rows):
-        return draws
-    text_bytes = int(text_sizes(rows[start:stop]).sum())
-    if start < len(rows) // 2:
-        text_from = int(text_sizes(rows[:start]).sum())
-    else:
-        text_from = len(draws.text) - int(text_sizes(rows[start:]).sum())
-    text = draws.text[text_from : text_from + text_bytes]
-    scores = draws.score_matrix[start:stop].tobytes()
-    return Draws(rows[start:stop].tobytes(), scores, text, draws.runners, draws.metrics)
+    return draws.between(first, end)
 
 
 def texts_of(draws: Draws, places: Ints, field: str) -> list[str]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, MutableMapping, Sequence, ValuesView
 from itertools import chain
+from typing import Any
 
 from clippool.model.provenance import Source
 
@@ -59,8 +60,10 @@ def parts_of(sources: Sources) -> Sequence[Sources]:
     return sources.parts if isinstance(sources, ManySources) else [sources]
 
 
-def as_dict(sources: object) -> dict[int, Source]:
-    """An encoder's `enc_hook`."""
+def as_dict(sources: Any) -> object:
+    """An encoder's `enc_hook`. It also takes `SealedDraws`."""
+    if hasattr(sources, "whole"):
+        return sources.whole()
     if not isinstance(sources, ManySources):
         raise TypeError(f"a {type(sources).__name__} cannot be encoded")
     return {key: source for part in sources.parts for key, source in part.items()}

@@ -44,6 +44,7 @@ class Folds:
         only_complete: bool = False,
         as_before_0_13: bool = False,
     ) -> None:
+        stored = stored.for_folding()
         self._spec, self._stored, self._drawn = spec, stored, None
         if stored.is_empty:
             self._reports = Reports(metrics=len(spec.metric_names) or 1)

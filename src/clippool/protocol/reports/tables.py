@@ -1042,7 +1042,7 @@ class Table:
             return True
         if not self.has_singles:
             return self._is_small
-        size_bytes = self.count * self.tables.dtype.itemsize + len(self.uris) + self.draws.copy_bytes
+        size_bytes = self.count * self.tables.dtype.itemsize + len(self.uris) + self.draws.bytes_to_seal
         return size_bytes <= SUMMED_SLICES * values.SLICE_BYTES
 
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
@@ -1103,7 +1103,7 @@ def source_of(runner: Runner) -> Source:
 
 
 def with_draws(reports: Reports, draws: Draws) -> Reports:
-    return replace(reports, draws=draws) if draws.rows else reports
+    return replace(reports, draws=draws) if draws.count else reports
 
 
 def reports_of(rows: Rows, names: Names, stamps: bytes = b"", uris: bytes = b"") -> Reports:

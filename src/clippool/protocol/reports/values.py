@@ -23,6 +23,7 @@ from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Source, extra
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec, key_of
+from clippool.protocol.reports.draws.leaves import for_digest
 from clippool.protocol.reports.many_sources import as_dict
 from clippool.protocol.reports.names import names_of
 from clippool.protocol.reports.uris import in_sources, text_bytes, uris_at
@@ -63,7 +64,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     @property
     def is_empty(self) -> bool:
-        return not (self.rows or self.draws.rows)
+        return not (self.rows or self.draws.count)
 
     @property
     def columns(self) -> tuple[bytes, ...]:
@@ -79,7 +80,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def length(self) -> int:
         """The bytes of its `columns`. Each `piece` is a range of them."""
-        return sum(map(len, self.columns))
+        return len(self.rows) + len(self.uris) + self.draws.size_bytes
 
     def __reduce__(self) -> tuple[object, ...]:
         """Pickling each source by itself takes ten times as long, and holds up the reducer meanwhile."""
@@ -88,12 +89,12 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
     def after_rows(self) -> Iterator[bytes | memoryview]:
         """What its digest takes in after `rows`, a slice at a time. Nothing, if it has only those."""
-        others = self.columns[1:]
-        for column in others:
-            for start in range(0, len(column), SLICE_BYTES):
-                yield memoryview(column)[start : start + SLICE_BYTES]
-        if any(others):
-            yield np.array([*map(len, others), self.metrics], "<u8").tobytes()
+        for start in range(0, len(self.uris), SLICE_BYTES):
+            yield memoryview(self.uris)[start : start + SLICE_BYTES]
+        if draw_bytes := self.draws.size_bytes:
+            yield from for_digest(self.draws)
+        if self.uris or draw_bytes:
+            yield np.array([len(self.uris), draw_bytes, self.metrics], "<u8").tobytes()
 
     def digest(self) -> bytes:
         digest = hashlib.sha256(self.rows)
@@ -125,6 +126,10 @@ class Reports(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
             stamps=self.stamps and np.frombuffer(self.stamps, np.uint64).compress(is_kept).tobytes(),
             uris=uris_at(rows, self.uris, is_kept),
         )
+
+    def for_folding(self) -> "Reports":
+        """With no `uri`s, unless they are at hand."""
+        return replace(self, draws=self.draws.for_folding()) if self.draws.count else self
 
     def with_uris_in_sources(self) -> "Reports":
         if not self.uris:

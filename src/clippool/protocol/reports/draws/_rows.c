@@ -13,12 +13,14 @@
 #define BLOCK 64                       /* rollouts that share a checksum */
 #define MAX_METRICS 64
 #define MAX_CODE 64 /* of a cause or a suspicion */
+#define MAX_LOCKED_ROWS 65536 /* a pass over more, of rows that cannot change, lets other threads run */
 
 enum { GRANTED = 1, DENIED = 2, SCORED = 4 };                       /* as in `model.draws.Stage` */
 enum { CONFLICTING = 1, AVERAGED = 4, OUTDATED = 8, SENT_ROW = 32 }; /* as in `model.draws.Sent` */
 enum { STAGE = 7, SHORT = 8, HAS_LATER = 16 };                      /* this and the next three are as in `table` */
 enum { IN_FIRST = 1, LINKED = 2, HAS_SCORE = 4, MAY_BE_SHORT = 8, HAS_LIST = 16 };
 enum { FIRST = 1, LATER = 2, SENT = 4 };
+enum { NO_TEXT, ALL_TEXT, TRACES };
 enum { PLACED, MALFORMED, NO_MEMORY, SKIPPED };
 
 typedef struct PACKED { /* DRAW */
@@ -78,6 +80,8 @@ typedef struct {
     uint8_t *sent_marks;    /* by rollout. This and the next come with the first sent row */
     uint32_t *sent_links;   /* as `latest` */
     Heap later, text;
+    size_t *sharers; /* how many tables have those very columns, once it has been frozen */
+    int is_frozen;
     double *ranges;
 } Rows;
 
@@ -114,10 +118,71 @@ static uint64_t mixed(uint64_t hash, const void *data, size_t size) {
     return hash;
 }
 
-static uint64_t hash_of(const Rows *self, const Row *row, const char *scores, const char *text) {
-    uint64_t hash = mixed(mixed(1, row, sizeof *row), scores, score_bytes(self));
+/* Stored digests are made of these, so it may change only with the stored format. */
+static uint64_t hash_with(const Row *row, const char *scores, size_t score_bytes, const char *text) {
+    uint64_t hash = mixed(mixed(1, row, sizeof *row), scores, score_bytes);
     return mixed(hash, text, (size_t)row->uri_bytes + row->trace_bytes);
 }
+
+static uint64_t hash_of(const Rows *self, const Row *row, const char *scores, const char *text) {
+    return hash_with(row, scores, score_bytes(self), text);
+}
+
+/* Sharing */
+
+#define COLUMNS 9
+
+static void columns_of(Rows *self, void **places[COLUMNS], size_t used[COLUMNS]) {
+    size_t n = self->rollouts, by_block = 8 * blocks(self);
+    void *all[] = {&self->marks,      &self->firsts,     &self->sums,       &self->sizes,    &self->latest,
+                   &self->sent_marks, &self->sent_links, &self->later.data, &self->text.data};
+    size_t sizes[] = {n, n * cell_bytes(self), by_block, by_block, 4 * n, n, 4 * n, self->later.used, self->text.used};
+    memcpy(places, all, sizeof all), memcpy(used, sizes, sizeof sizes);
+}
+
+/* Whether it was the last to have its columns. */
+static int stop_sharing(Rows *self) {
+    int was_last = !self->sharers || !--*self->sharers;
+    if (was_last)
+        PyMem_RawFree(self->sharers);
+    self->sharers = NULL;
+    return was_last;
+}
+
+/* Call before a row changes. An age may change in place, since a frozen table never reads one. 0 if memory lacks. */
+static int own_columns(Rows *self) {
+    if (self->sharers && *self->sharers > 1) {
+        void **places[COLUMNS], *copies[COLUMNS];
+        size_t used[COLUMNS];
+        columns_of(self, places, used);
+        for (int at = 0; at < COLUMNS; at++)
+            if (!(copies[at] = *places[at] ? PyMem_RawMalloc(used[at]) : NULL) && *places[at]) {
+                while (at--)
+                    PyMem_RawFree(copies[at]);
+                return 0;
+            }
+        for (int at = 0; at < COLUMNS; at++)
+            *places[at] = copies[at] ? memcpy(copies[at], *places[at], used[at]) : NULL;
+        self->later.room = self->later.used, self->text.room = self->text.used;
+    }
+    stop_sharing(self);
+    return 1;
+}
+
+static PyObject *refuse_frozen(void) { return PyErr_Format(PyExc_ValueError, "a frozen table cannot change, and has no ages"); }
+
+static PyObject *frozen(Rows *self, PyObject *none) {
+    if (!self->sharers && (self->sharers = PyMem_RawMalloc(sizeof *self->sharers)))
+        *self->sharers = 1;
+    Rows *copy = self->sharers ? (Rows *)RowsType.tp_alloc(&RowsType, 0) : (Rows *)PyErr_NoMemory();
+    if (copy) {
+        memcpy(&copy->rollouts, &self->rollouts, sizeof *self - offsetof(Rows, rollouts));
+        copy->ranges = NULL, copy->is_frozen = 1, ++*self->sharers;
+    }
+    return (PyObject *)copy;
+}
+
+/* Merging */
 
 /* As `model.draws.winners`, in which NaN is the greatest. */
 static int order_of(const Row *one, const Row *other) {
@@ -305,6 +370,8 @@ static PyObject *forget_sent(Rows *self, PyObject *arguments) {
     Py_ssize_t size;
     if (!PyArg_ParseTuple(arguments, "y#", &numbers, &size))
         return NULL;
+    if (self->is_frozen || !own_columns(self))
+        return self->is_frozen ? refuse_frozen() : PyErr_NoMemory();
     for (Py_ssize_t at = 0; self->sent_marks && at + 4 <= size; at += 4) {
         uint32_t rollout;
         memcpy(&rollout, numbers + at, 4);
@@ -333,18 +400,20 @@ static int reserve(Heap *heap, size_t more) {
 }
 
 static void release(Rows *self) {
-    void *held[] = {self->marks,      self->firsts,    self->sums,       self->sizes,     self->latest,
-                    self->later.data, self->text.data, self->sent_marks, self->sent_links};
-    for (size_t at = 0; at < sizeof held / sizeof *held; at++)
-        PyMem_RawFree(held[at]);
-    self->marks = NULL, self->firsts = NULL, self->sums = self->sizes = NULL, self->latest = NULL;
-    self->sent_marks = NULL, self->sent_links = NULL;
+    void **places[COLUMNS];
+    size_t used[COLUMNS];
+    columns_of(self, places, used);
+    for (int at = 0, was_last = stop_sharing(self); at < COLUMNS; *places[at++] = NULL)
+        if (was_last)
+            PyMem_RawFree(*places[at]);
     self->later = self->text = (Heap){0};
     self->count = self->sent = self->open = self->checksum = 0;
 }
 
 /* So that no row of a part can fail once one has been merged. */
 static int make_room(Rows *self, size_t rows, size_t later_rows, size_t sent_rows, size_t text_bytes) {
+    if (!own_columns(self))
+        return 0;
     if (!self->marks) {
         self->marks = PyMem_RawCalloc(self->rollouts, 1), self->firsts = PyMem_RawMalloc(self->rollouts * cell_bytes(self));
         self->sums = PyMem_RawCalloc(blocks(self), 8), self->sizes = PyMem_RawCalloc(blocks(self), 8);
@@ -383,7 +452,7 @@ static int is_known(PyObject *runners, uint64_t runner) {
 static Py_ssize_t check(const Rows *self, const Head *head, const Columns *part, size_t *sent_rows) {
     Py_ssize_t later_rows = 0;
     uint64_t text_bytes = 0;
-    int fits = head->metrics == self->metrics && part->causes <= MAX_CODE && part->suspicions <= SENT_ROW;
+    int fits = !self->is_frozen && head->metrics == self->metrics && part->causes <= MAX_CODE && part->suspicions <= SENT_ROW;
     for (size_t at = 0; fits && at < head->rows; at++) {
         const Row *row = part->rows + at;
         if (part->are_sent && row->suspect & SENT_ROW) { /* its receiver has checked its numbers */
@@ -497,25 +566,73 @@ static PyObject *merge_copy(Rows *self, PyObject *arguments) {
     return status == NO_MEMORY ? PyErr_NoMemory() : PyErr_Format(PyExc_ValueError, "these draws do not fit their job");
 }
 
+/* Copying */
+
+typedef struct { /* a set of runners' keys. They are hashes, and 0 marks a free slot */
+    uint64_t *slots;
+    size_t mask, count;
+    int has_zero, has_failed;
+} Keys;
+
+static uint64_t *slot_of(const Keys *keys, uint64_t key) {
+    size_t at = key * 0x9E3779B97F4A7C15u >> 32;
+    while (keys->slots[at &= keys->mask] != key && keys->slots[at])
+        at++;
+    return keys->slots + at;
+}
+
+static void add_key(Keys *keys, uint64_t key) {
+    if (keys->slots && key && *slot_of(keys, key))
+        return;
+    if (8 * keys->count >= keys->mask) {
+        Keys wider = *keys;
+        wider.mask = 4 * keys->mask | 255, wider.slots = PyMem_RawCalloc(wider.mask + 1, 8);
+        if ((keys->has_failed |= !wider.slots)) {
+            PyMem_RawFree(wider.slots);
+            return;
+        }
+        for (size_t at = 0; keys->slots && at <= keys->mask; at++)
+            if (keys->slots[at])
+                *slot_of(&wider, keys->slots[at]) = keys->slots[at];
+        PyMem_RawFree(keys->slots);
+        *keys = wider;
+    }
+    *slot_of(keys, key) = key, keys->count += key != 0, keys->has_zero |= !key;
+}
+
+/* It frees the set. */
+static PyObject *listed(Keys *keys) {
+    PyObject *found = keys->has_failed ? PyErr_NoMemory() : PyBytes_FromStringAndSize(NULL, 8 * (keys->count + keys->has_zero));
+    char *next = found ? memset(PyBytes_AS_STRING(found), 0, PyBytes_GET_SIZE(found)) : NULL;
+    for (size_t at = 0; next && keys->slots && at <= keys->mask; at++)
+        if (keys->slots[at])
+            memcpy(next, keys->slots + at, 8), next += 8;
+    PyMem_RawFree(keys->slots);
+    return found;
+}
+
 /* Columns that are filled from their ends, since later draws are linked downwards. With no `rows`, it only counts. */
 typedef struct {
     char *rows, *scores, *text;
     size_t count, text_bytes;
     int with_text, with_ages, is_settled;
+    Keys runners;
 } Output;
 
-static void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw, int flags) {
+static inline void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw, int flags) {
     size_t trace_bytes = out->with_text || cell->suspect & SENT_ROW ? cell->trace_bytes : 0;
-    size_t uri_bytes = out->with_text ? cell->uri_bytes : 0, size = uri_bytes + trace_bytes;
+    size_t uri_bytes = out->with_text == ALL_TEXT ? cell->uri_bytes : 0, size = uri_bytes + trace_bytes;
     if (!out->rows) {
-        out->count++, out->text_bytes += size;
+        out->count++, out->text_bytes += size, add_key(&out->runners, cell->runner);
         return;
     }
     Row row = row_of(cell, rollout, draw, out->with_ages);
     row.uri_bytes = uri_bytes, row.trace_bytes = trace_bytes, row.suspect |= flags;
     memcpy(out->rows + --out->count * sizeof row, &row, sizeof row);
-    memcpy(out->scores + out->count * score_bytes(self), cell->scores, score_bytes(self));
-    memcpy(out->text + (out->text_bytes -= size), self->text.data + cell->text_at + cell->uri_bytes - uri_bytes, size);
+    char *scores = out->scores + out->count * score_bytes(self);
+    self->metrics == 1 ? memcpy(scores, cell->scores, 8) : memcpy(scores, cell->scores, score_bytes(self)); /* the first is no call */
+    if (size)
+        memcpy(out->text + (out->text_bytes -= size), self->text.data + cell->text_at + cell->uri_bytes - uri_bytes, size);
 }
 
 static void put_sent(const Rows *self, Output *out, uint32_t rollout) {
@@ -535,12 +652,23 @@ static void put_sent(const Rows *self, Output *out, uint32_t rollout) {
         put(self, out, best.cell, rollout, best.link ? best.link->draw : 0, flags);
 }
 
+/* Later draws lie in the order of their coming, so a pass by rollout would wait for the memory of each. */
+static void prefetch_later(const Rows *self, size_t rollout) {
+    if (self->latest && rollout < (size_t)self->rollouts && self->marks[rollout] & HAS_LATER) {
+        const char *link = (const char *)link_at(self, self->latest[rollout]);
+        __builtin_prefetch(link), __builtin_prefetch(link + sizeof(Link) + sizeof(Cell));
+    }
+}
+
 static int walk(const Rows *self, Output *out, const char *numbers, const char *parts, Py_ssize_t count) {
-    for (Py_ssize_t at = count; at--;) {
+    PyThreadState *unlocked = self->is_frozen && count > MAX_LOCKED_ROWS ? PyEval_SaveThread() : NULL;
+    Py_ssize_t at = count;
+    while (at--) {
         uint32_t rollout;
         memcpy(&rollout, numbers + 4 * at, 4);
         if (rollout >= self->rollouts)
-            return 0;
+            break;
+        prefetch_later(self, (size_t)rollout - BLOCK);
         int wanted = parts ? parts[at] : FIRST | LATER | SENT, marks = self->marks ? self->marks[rollout] : 0;
         for (uint32_t next = wanted & LATER && marks & HAS_LATER ? self->latest[rollout] : 0; next;) {
             const Link *link = link_at(self, next);
@@ -552,32 +680,79 @@ static int walk(const Rows *self, Output *out, const char *numbers, const char *
         if (wanted & SENT && self->sent_marks)
             put_sent(self, out, rollout);
     }
-    return 1;
+    if (unlocked)
+        PyEval_RestoreThread(unlocked);
+    return at < 0;
+}
+
+/* The first walk. It gives the keys of the runners. */
+static PyObject *counted(Rows *self, Output *out, PyObject *numbers, PyObject *parts) {
+    Py_ssize_t count = PyBytes_GET_SIZE(numbers) / 4, part_bytes = parts ? PyBytes_GET_SIZE(parts) : 0;
+    if (PyBytes_GET_SIZE(numbers) % 4 == 0 && (!part_bytes || part_bytes == count) &&
+        walk(self, out, PyBytes_AS_STRING(numbers), part_bytes ? PyBytes_AS_STRING(parts) : NULL, count))
+        return listed(&out->runners);
+    PyMem_RawFree(out->runners.slots);
+    return PyErr_Format(PyExc_ValueError, "these are not rollouts of this table");
+}
+
+static PyObject *runners_of(Rows *self, PyObject *arguments) {
+    PyObject *numbers;
+    Output out = {0};
+    return PyArg_ParseTuple(arguments, "Sp", &numbers, &out.is_settled) ? counted(self, &out, numbers, NULL) : NULL;
 }
 
 static PyObject *gather(Rows *self, PyObject *arguments) {
-    const char *numbers, *parts;
-    Py_ssize_t number_bytes, part_bytes;
+    PyObject *numbers, *parts;
     Output out = {0};
-    if (!PyArg_ParseTuple(arguments, "y#y#pp|p", &numbers, &number_bytes, &parts, &part_bytes, &out.with_text, &out.with_ages,
-                          &out.is_settled))
+    if (!PyArg_ParseTuple(arguments, "SSip|p", &numbers, &parts, &out.with_text, &out.with_ages, &out.is_settled))
         return NULL;
-    Py_ssize_t count = number_bytes / 4;
-    parts = part_bytes ? parts : NULL;
-    if (number_bytes % 4 || (parts && part_bytes != count) || !walk(self, &out, numbers, parts, count))
-        return PyErr_Format(PyExc_ValueError, "these are not rollouts of this table");
-    PyObject *rows = PyBytes_FromStringAndSize(NULL, out.count * sizeof(Row)), *result = NULL;
+    if (self->is_frozen && out.with_ages)
+        return refuse_frozen();
+    PyObject *runners = counted(self, &out, numbers, parts), *result = NULL;
+    PyObject *rows = runners ? PyBytes_FromStringAndSize(NULL, out.count * sizeof(Row)) : NULL;
     PyObject *scores = rows ? PyBytes_FromStringAndSize(NULL, out.count * score_bytes(self)) : NULL;
     PyObject *text = scores ? PyBytes_FromStringAndSize(NULL, out.text_bytes) : NULL;
     if (text) {
         out.rows = PyBytes_AS_STRING(rows), out.scores = PyBytes_AS_STRING(scores), out.text = PyBytes_AS_STRING(text);
-        walk(self, &out, numbers, parts, count);
-        result = PyTuple_Pack(3, rows, scores, text);
+        walk(self, &out, PyBytes_AS_STRING(numbers), PyBytes_GET_SIZE(parts) ? PyBytes_AS_STRING(parts) : NULL, PyBytes_GET_SIZE(numbers) / 4);
+        result = PyTuple_Pack(4, rows, scores, text, runners);
     }
+    Py_XDECREF(runners);
     Py_XDECREF(rows);
     Py_XDECREF(scores);
     Py_XDECREF(text);
     return result;
+}
+
+/* Reading */
+
+static PyObject *leaves(PyObject *module, PyObject *arguments) {
+    const char *data, *scores, *text;
+    Py_ssize_t sizes[3], metrics;
+    if (!PyArg_ParseTuple(arguments, "y#y#y#n", &data, sizes, &scores, sizes + 1, &text, sizes + 2, &metrics))
+        return NULL;
+    const Row *rows = (const Row *)data;
+    size_t count = sizes[0] / sizeof *rows, runs = 0, text_bytes = 0;
+    for (size_t at = 0; at < count; at++)
+        runs += !at || rows[at].rollout / BLOCK != rows[at - 1].rollout / BLOCK, text_bytes += rows[at].uri_bytes + rows[at].trace_bytes;
+    if (sizes[0] % sizeof *rows || metrics < 1 || metrics > MAX_METRICS || (size_t)sizes[1] != 8 * count * metrics || (size_t)sizes[2] != text_bytes)
+        return PyErr_Format(PyExc_ValueError, "the columns of these draws do not fit each other");
+    PyObject *found = PyBytes_FromStringAndSize(NULL, runs * 24);
+    if (!found)
+        return NULL;
+    PyThreadState *unlocked = count > MAX_LOCKED_ROWS ? PyEval_SaveThread() : NULL;
+    for (size_t at = 0, run = 0; at < count && run < runs; run++) {
+        uint64_t leaf[3] = {rows[at].rollout / BLOCK};
+        for (; at < count && rows[at].rollout / BLOCK == leaf[0]; at++) {
+            size_t size = (size_t)rows[at].uri_bytes + rows[at].trace_bytes;
+            leaf[1] += hash_with(rows + at, scores, 8 * metrics, text), leaf[2] += sizeof *rows + 8 * metrics + size;
+            scores += 8 * metrics, text += size;
+        }
+        memcpy(PyBytes_AS_STRING(found) + 24 * run, leaf, 24);
+    }
+    if (unlocked)
+        PyEval_RestoreThread(unlocked);
+    return found;
 }
 
 static PyObject *bytes_of(const Rows *self, const void *data, size_t size) {
@@ -585,6 +760,25 @@ static PyObject *bytes_of(const Rows *self, const void *data, size_t size) {
 }
 
 static PyObject *get_marks(Rows *self, PyObject *none) { return bytes_of(self, self->marks, self->rollouts); }
+
+static PyObject *leading_marks(Rows *self, PyObject *none) {
+    if (!self->count || !self->latest)
+        return get_marks(self, NULL);
+    PyObject *found = PyBytes_FromStringAndSize(NULL, self->rollouts);
+    for (Py_ssize_t rollout = 0; found && rollout < self->rollouts; rollout++) {
+        int marks = self->marks[rollout], stage = marks & STAGE;
+        prefetch_later(self, rollout + 2 * BLOCK);
+        uint32_t next = marks & HAS_LATER && stage != GRANTED && stage != SCORED ? self->latest[rollout] : 0;
+        for (; next; next = link_at(self, next)->next) {
+            const Cell *cell = (const Cell *)(link_at(self, next) + 1);
+            if (cell->stage == GRANTED || cell->stage == SCORED)
+                marks = cell->stage | (cell->stage == SCORED && is_short(self, cell->scores) ? SHORT : 0);
+        }
+        PyBytes_AS_STRING(found)[rollout] = marks & ~HAS_LATER;
+    }
+    return found;
+}
+
 static PyObject *get_sent_marks(Rows *self, PyObject *none) {
     return PyBytes_FromStringAndSize(self->sent ? (char *)self->sent_marks : "", self->sent ? self->rollouts : 0);
 }
@@ -594,6 +788,8 @@ static PyObject *get_size_bytes(Rows *self, void *none) { return PyLong_FromLong
 static PyObject *get_heap_bytes(Rows *self, void *none) { return PyLong_FromSize_t(self->later.used + self->text.used); }
 
 static PyObject *clear(Rows *self, PyObject *none) {
+    if (self->is_frozen)
+        return refuse_frozen();
     release(self);
     self->changes++;
     Py_RETURN_NONE;
@@ -630,6 +826,9 @@ static PyTypeObject RowsType = {
     .tp_dealloc = (destructor)destroy,
     .tp_methods = (PyMethodDef[]){{"merge", (PyCFunction)merge_copy, METH_VARARGS},
                                   {"gather", (PyCFunction)gather, METH_VARARGS},
+                                  {"runners_of", (PyCFunction)runners_of, METH_VARARGS},
+                                  {"frozen", (PyCFunction)frozen, METH_NOARGS},
+                                  {"leading_marks", (PyCFunction)leading_marks, METH_NOARGS},
                                   {"marks", (PyCFunction)get_marks, METH_NOARGS},
                                   {"sent_marks", (PyCFunction)get_sent_marks, METH_NOARGS},
                                   {"forget_sent", (PyCFunction)forget_sent, METH_VARARGS},
@@ -648,7 +847,7 @@ static PyTypeObject RowsType = {
     .tp_getset = (PyGetSetDef[]){{"size_bytes", (getter)get_size_bytes}, {"heap_bytes", (getter)get_heap_bytes}, {NULL}},
 };
 
-static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {NULL}};
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {"leaves", leaves, METH_VARARGS, NULL}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_rows", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__rows(void) {

@@ -31,12 +31,22 @@ class Rows:
         """All of them, or none if it raises `ValueError` or `MemoryError`."""
 
     def gather(
-        self, rollouts: bytes, parts: bytes, with_text: bool, with_ages: bool, is_settled: bool = False, /
-    ) -> tuple[bytes, bytes, bytes]:
-        """The columns of a `Draws`, for these uint32. `parts` has FIRST, LATER and SENT for each, if any.
+        self, rollouts: bytes, parts: bytes, with_text: int, with_ages: bool, is_settled: bool = False, /
+    ) -> tuple[bytes, bytes, bytes, bytes]:
+        """The columns of a `Draws` for these uint32, and `runners_of` them.
 
+        `parts` has FIRST, LATER and SENT for each, if any. `with_text` is 0, ALL_TEXT or TRACES.
         If it `is_settled`, a rollout's sent rows are only its best scores, and then its best pending list.
         """
+
+    def runners_of(self, rollouts: bytes, is_settled: bool, /) -> bytes:
+        """The distinct keys of their rows' runners, as uint64 in no order."""
+
+    def frozen(self) -> Rows:
+        """The table as it is now, with no ages. They share their memory until a row of this one changes."""
+
+    def leading_marks(self) -> bytes:
+        """As `marks`, but of each rollout's first draw that is open or scored, if it has one."""
 
     def forget_sent(self, rollouts: bytes, /) -> None:
         """Drop all the sent rows of these uint32."""
@@ -54,6 +64,9 @@ class Rows:
         """The bytes of each block's rows in a `Draws`, as uint64."""
 
     def clear(self) -> None: ...
+
+def leaves(rows: bytes, scores: bytes, text: bytes, metrics: int, /) -> bytes:
+    """A LEAF for each run of rows in one BLOCK, with what a table of those rows has in `sums` and `sizes`."""
 
 def place(
     tables: tuple[Rows | None, ...],

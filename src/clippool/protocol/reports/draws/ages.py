@@ -15,6 +15,13 @@ from clippool.model.draws import AGE, Ages, DrawRows, Stage, draw_keys
 Keys = NDArray[np.uint64]  # of runners
 
 
+def ages_in(rows: DrawRows) -> bytes:
+    """Of the open draws whose `seconds` give one, as AGE."""
+    rows = rows.take((rows["stage"] == int(Stage.GRANTED)).nonzero()[0])
+    ages: Ages = rows[list(AGE.names or ())].compress(~np.isnan(rows["seconds"])).astype(AGE)
+    return ages.tobytes()
+
+
 def scored(rows: DrawRows) -> DrawRows:
     return rows.compress(rows["stage"] == int(Stage.SCORED))
 

@@ -7,24 +7,23 @@ Each block of rollouts has a running checksum. Two replicas compare those `sums`
 that differ. An open draw's age is in memory alone: no checksum covers it, and no copy has it.
 """
 
-import io
 from collections.abc import Iterable, Iterator, Sequence, Set
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.model.draws import AGE, DRAW, Ages, DrawRows, Draws, Runner, Stage, draw_keys
+from clippool.model.draws import DRAW, DrawRows, Draws, Runner, Stage
 from clippool.model.rollouts import Layout
 from clippool.protocol.reports import values
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.protocol.reports.draws._rows import BLOCK, Rows
-from clippool.protocol.reports.draws.ages import runners_ahead, scored, to_forget, without
+from clippool.protocol.reports.draws.ages import ages_in, runners_ahead, scored, to_forget, without
 from clippool.protocol.reports.draws.gates import Gates
 from clippool.protocol.reports.draws.runners import Runners
+from clippool.protocol.reports.draws.sealed import SealedDraws, blocks_to_read
 from clippool.protocol.reports.draws.voiding import Flags, after_redos, void_rows
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.values import RedoDecision
@@ -45,13 +44,6 @@ class Completion(NamedTuple):
     is_complete: Flags  # by rollout
     short: Numbers  # the complete rollouts that lack some score
     short_scores: NDArray[np.float64]
-
-
-def ages_in(rows: DrawRows) -> bytes:
-    """Of the open draws whose `seconds` give one, as AGE."""
-    rows = rows.take((rows["stage"] == int(Stage.GRANTED)).nonzero()[0])
-    ages: Ages = rows[list(AGE.names or ())].compress(~np.isnan(rows["seconds"])).astype(AGE)
-    return ages.tobytes()
 
 
 class DrawTable:
@@ -168,9 +160,10 @@ class DrawTable:
         A sent row always has its trace. If it `is_settled`, only the best of the rivals are given.
         """
         packed = numbers.astype("<u4").tobytes()
-        rows, scores, text = self._rows.gather(packed, parts, with_text, False, is_settled)
-        runners = self._runners.of(distinct(np.frombuffer(rows, DRAW)["runner"]))
-        return Draws(rows, scores, text, runners, self.metrics)
+        rows, scores, text, keys = self._rows.gather(packed, parts, with_text, False, is_settled)
+        return Draws(
+            rows, scores, text, self._runners.of(np.sort(np.frombuffer(keys, np.uint64))), self.metrics
+        )
 
     def shown(self, numbers: Numbers, *, with_text: bool = True) -> Draws:
         """For a reader, with the redos applied."""
@@ -222,7 +215,7 @@ class DrawTable:
 
     def runner_keys(self) -> Iterator[NDArray[np.uint64]]:
         for numbers in self.slices():
-            yield np.fromiter(self.take(numbers, with_text=False).runners, np.uint64)
+            yield np.frombuffer(self._rows.runners_of(numbers.astype("<u4").tobytes(), False), np.uint64)
 
     # Reading
 
@@ -264,13 +257,17 @@ class DrawTable:
         )
 
     def completion(self) -> Completion:
-        """Of a table that has rows. Only rollouts with later draws or missing scores need a closer look."""
+        """Of a table that has rows. Only rollouts with missing scores or void draws need a closer look."""
         as_of = self.changes, len(self.redos)
         if not self._completion or self._completion[0] != as_of:
             is_complete, are_unsure = self.have_sent(HAS_SCORE), self.have_sent(MAY_BE_SHORT)
-            if self.count > self.sent_count:
+            if self.count > self.sent_count and any(one.request for one in self.redos):
                 is_complete |= self.first_scores()
                 are_unsure |= self._marks() >= SHORT
+            elif self.count > self.sent_count:
+                marks = np.frombuffer(self._rows.leading_marks(), np.uint8)
+                is_complete |= marks & STAGE == int(Stage.SCORED)
+                are_unsure |= marks >= SHORT
             numbers = are_unsure.nonzero()[0]
             short, scores = numbers[:0], np.zeros((0, self.metrics))
             if len(numbers):
@@ -298,7 +295,10 @@ class DrawTable:
         return self.take(np.arange(self.rollouts if self.count else 0), with_text=False)
 
     def runners(self) -> Iterable[Runner]:
-        return self.bare().runners.values() if self.count else ()
+        keys = self._rows.runners_of(
+            np.arange(self.rollouts * bool(self.count), dtype="<u4").tobytes(), False
+        )
+        return self._runners.of(np.sort(np.frombuffer(keys, np.uint64))).values()
 
     def swayed_by(self, workers: Set[str]) -> list[Runner]:
         """These workers' runners that may sway the result, by a scored or lost draw that is not void."""
@@ -316,32 +316,28 @@ class DrawTable:
 
     # Sealing
 
-    def sealed(self, numbers: Numbers | None = None) -> Draws:
-        """As a result shows them: with the redos applied, and with the `sealed_ages`."""
-        draws = self.shown(np.arange(self.rollouts) if numbers is None else numbers)
-        if not (self.sealed_ages and draws.rows):
-            return draws
-        rows, ages = draws.array.copy(), np.frombuffer(self.sealed_ages, AGE)
-        ages = ages[(ages["rollout"] >= rows["rollout"][0]) & (ages["rollout"] <= rows["rollout"][-1])]
-        if len(are_open := (rows["stage"] == int(Stage.GRANTED)).nonzero()[0]):
-            keys, aged = draw_keys(rows.take(are_open)), draw_keys(ages)
-            places = keys.searchsorted(aged).clip(max=len(keys) - 1)
-            fit = keys.take(places) == aged
-            rows["seconds"][are_open.take(places[fit])] = ages["seconds"][fit]
-        return replace(draws, rows=rows.tobytes())
+    @property
+    def bytes_to_seal(self) -> int:
+        """Of the rows that a digest must read, since a result shows them otherwise than they are held."""
+        blocks = blocks_to_read(self._rows, self.redos, self.sealed_ages)
+        return int(np.frombuffer(self._rows.sizes(), np.int64).take(blocks).sum())
+
+    def _frozen(self) -> SealedDraws:
+        return SealedDraws(
+            self._rows.frozen(),
+            self._runners.by_key,
+            self.redos[:],
+            self._layout,
+            self.metrics,
+            self.sealed_ages,
+        )
+
+    def sealed(self) -> Draws:
+        """As a result shows them: with the redos applied, and with the `sealed_ages`. It copies no row."""
+        return self._frozen().as_draws()
 
     def sealed_in_slices(self) -> Iterator[Draws | None]:
-        """Yields None after each slice, and `sealed` last. Go on only while the table is unchanged."""
-        sizes = [self.count * DRAW.itemsize, self.count * 8 * self.metrics]
-        sizes.append(self.copy_bytes - sum(sizes))
-        columns = [io.BytesIO(bytes(size)) for size in sizes]  # `getvalue` will not copy them
-        runners = dict[int, Runner]()
-        for part in map(self.sealed, self.slices()):
-            for column, data in zip(columns, (part.rows, part.scores, part.text), strict=True):
-                column.write(data)
-            runners.update(part.runners)
-            yield None
-        for column in columns:  # rivals are left out
-            column.truncate()
-        rows, scores, text = (column.getvalue() for column in columns)
-        yield Draws(rows, scores, text, runners, self.metrics)
+        """Yields None after each slice that its digest needs, and `sealed` last."""
+        sealed = self._frozen()
+        yield from sealed.sum_in_slices()
+        yield sealed.as_draws()
