@@ -20,6 +20,7 @@ import multiprocessing
 import tempfile
 import time
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -41,6 +42,7 @@ parser.add_argument("cases", nargs="*", default=CASES)
 parser.add_argument("--jobs", type=int, default=200)
 parser.add_argument("--reducers", type=int, default=4, help="on each of three nodes")
 parser.add_argument("--workers", type=int, default=600, help="that report, with sdk and whole")
+parser.add_argument("--large", type=int, default=50_000, help="the shards of a job of million")
 parser.add_argument("--settle-s", type=float, default=5, help="the pause before the end, and after it")
 options = parser.parse_args()
 
@@ -97,7 +99,7 @@ class Run:
         ids, is_whole = [f"j{at}" for at in range(options.jobs)], self.case == "whole"
         spec = {"shards": sdk.SHARDS, "rollouts_per_shard": sdk.PER_SHARD, "value_range": (0, 1)}
         handles = [await self.client.submit(one, min_coverage=1.0, deadline_s=3600, **spec) for one in ids]
-        scores, processes = sdk.scores_of(len(ids)), 3 * options.reducers
+        scores, processes = sdk.scores_of(len(ids)), min(12 * options.reducers, options.workers)
         shares = [range(first, options.workers, processes) for first in range(processes)]
         async with self.saving(scores.size):
             with multiprocessing.get_context("fork").Pool(processes) as senders:
@@ -129,9 +131,8 @@ class Run:
             drawn.check(job, *results)
             waits += own
             cpu_s.append(sum(spent[:-1]))
-        self.say(
-            f"a close took {np.median(waits):.3f} s, and at most {max(waits):.3f}. The nodes computed for {np.median(cpu_s):.3f} s"
-        )
+        typical_s, own_s = np.median([waits, cpu_s], axis=1)
+        self.say(f"a close took {typical_s:.3f} s, and at most {max(waits):.3f}. CPU: nodes {own_s:.3f}")
 
     async def alone(self):
         await self.in_turn(
@@ -143,15 +144,13 @@ class Run:
         before, began_at = self.meter.cpu_s(), time.monotonic()
         found, took_s = await call(), time.monotonic() - began_at
         *cpu_s, own_s = self.meter.since(before)
-        self.say(
-            f"{name} took {took_s:.3f} s. The nodes computed for {sum(cpu_s):.3f} s, and the client for {own_s:.3f}"
-        )
+        self.say(f"{name} took {took_s:.3f} s. CPU: nodes {sum(cpu_s):.3f}, client {own_s:.3f}")
         return found
 
     async def million(self):
-        one, other = jobs = await self.fill(shape := SHAPES["1,000,000"], 2)
+        one, other = jobs = await self.fill(shape := replace(SHAPES["1,000,000"], shards=options.large), 2)
         peek = await self.read("a peek", one.handle.peek)
-        assert abs(peek.provisional_estimate - one.expected.estimate) < 1e-3
+        assert abs(peek.provisional_estimate - one.expected.estimate) < 10 / shape.shards
         await self.in_turn(jobs, options.settle_s)
         assert len(await self.read("an export", one.handle.rollouts)) == shape.shards * shape.per_shard
         await self.read("a comparison", lambda: self.client.compare(one.handle.id, other.handle.id))

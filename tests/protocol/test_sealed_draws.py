@@ -110,7 +110,7 @@ def test_stored_digests_keep_their_bytes():
     rows = [Row(0, uri=b"s3://a", scores=(0.5,)), Row(70, GRANTED, seconds=2.0)]
     draws = packed(rows)
     (array := draws.array.copy())["runner"] = 7
-    assert Reports(draws=replace(draws, rows=array.tobytes())).digest().hex()[:16] == "PINNED"
+    assert Reports(draws=replace(draws, rows=array.tobytes())).digest().hex()[:16] == "b721c257bb8d3fe0"
 
 
 def test_a_frozen_table_refuses_every_change():
