@@ -27,4 +27,4 @@ def for_digest(draws: Draws) -> Iterator[bytes]:
     try:
         yield leaves_of(draws).tobytes()
     except ValueError:  # damaged, so any other digest will do
-        yield from (draws.rows, draws.scores, draws.text)
+        yield from (b"%d %d " % (len(draws.rows), len(draws.scores)), draws.rows, draws.scores, draws.text)
