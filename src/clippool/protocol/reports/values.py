@@ -23,7 +23,7 @@ from clippool.model.provenance import PROVENANCE_FORMAT, LostDraw, Source, extra
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, PLAN_FORMAT, Spec, StoredSpec, key_of
-from clippool.protocol.reports.draws.leaves import for_digest
+from clippool.protocol.reports.leaves import for_digest
 from clippool.protocol.reports.many_sources import as_dict
 from clippool.protocol.reports.names import names_of
 from clippool.protocol.reports.uris import in_sources, text_bytes, uris_at

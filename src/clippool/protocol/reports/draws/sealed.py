@@ -18,8 +18,8 @@ from clippool.model.spans import Ints
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws._rows import BLOCK, Rows
 from clippool.protocol.reports.draws.ages import ages_in
-from clippool.protocol.reports.draws.leaves import LEAF, Leaves, leaves_of
 from clippool.protocol.reports.draws.voiding import after_redos
+from clippool.protocol.reports.leaves import LEAF, Leaves, leaves_of
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.values import RedoDecision
 

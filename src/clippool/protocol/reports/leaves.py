@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.draws import Draws
-from clippool.protocol.reports.draws import _rows
+from clippool.protocol.reports.draws._rows import leaves
 
 LEAF = np.dtype([("block", "<u8"), ("sum", "<u8"), ("size_bytes", "<u8")])
 
@@ -20,7 +20,7 @@ def leaves_of(draws: Draws) -> Leaves:
     """Raises `ValueError` unless its columns fit each other."""
     if not isinstance(draws, Draws):  # it is `SealedDraws`
         return draws.leaves
-    return np.frombuffer(_rows.leaves(draws.rows, draws.scores, draws.text, draws.metrics), LEAF)
+    return np.frombuffer(leaves(draws.rows, draws.scores, draws.text, draws.metrics), LEAF)
 
 
 def for_digest(draws: Draws) -> Iterator[bytes]:
