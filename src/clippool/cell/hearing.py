@@ -38,7 +38,7 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     ends = running.searchsorted(sizes.cumsum())
     rows, counts = rows.take(running), np.diff(ends, prepend=0)
     ages_s = np.minimum(
-        np.maximum(clock_s.repeat(counts) - draws.began.take(rows), LEAST_AGE_S), MAX_DEADLINE_S
+        np.maximum(clock_s.repeat(counts) - draws.began.take(rows), LEAST_AGE_S), draws.most_age.take(rows)
     )
     draws.age[rows] = ages_s.astype(np.float32)
     if state.has_shard_workers:
@@ -73,6 +73,11 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     begun, places = rows.take(starts), at.take(starts)
     draws.told[begun], draws.is_along[begun] = STARTED, frames.is_along.take(places)
     draws.began[begun] = frames.heads["clock_s"][frames.frame.take(places)] - events["seconds"][places]
+    if events["cause"].any():
+        kept = where((kind == STARTED) & (told <= STARTED) & (events["cause"][at] > 0))
+        own_events = events.take(at.take(kept))
+        draws.most_age[rows.take(kept)] = np.maximum(own_events["seconds"], LEAST_AGE_S)
+        draws.cause[rows.take(kept)] = own_events["cause"]
 
     ends = where((kind > STARTED) & (told <= STARTED))
     ends = ends.take(rows.take(ends).argsort(kind="stable"))

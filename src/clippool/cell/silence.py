@@ -16,7 +16,7 @@ from clippool.cell.state import State
 from clippool.cell.tables import CLAIMED, LISTED, NO_SESSION, OPEN
 from clippool.cell.waves import RECENT_S, Death, Proven, Zones, in_waves
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.wire.fleet import Do
+from clippool.wire.fleet import Do, Happened
 from clippool.wire.work import MAX_BEAT_S
 
 LEASE_S = 5.0
@@ -31,6 +31,8 @@ DIED, PREEMPTED, EARLY, RAGGED, HOST = range(1, len(FATES))
 MAX_LOSSES = 30_000  # of a turn, unless one worker has more
 _SUSPECT = np.array([SUSPICIONS.index(one) if one in SUSPICIONS else 0 for one in FATES])
 _UNHEARD = b"the worker was not heard from for %.0f s" % LEASE_S
+_UNTOLD = b"it failed, and its worker was lost before it had said why"
+_OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
 
 
 class Silence:
@@ -131,7 +133,7 @@ class Silence:
 
 def _dismiss(state: State, rows: Array, now: float) -> None:
     """The draws of workers that are given up."""
-    draws = state.draws
+    draws, rows = state.draws, _without_known_failures(state, rows)
     is_open, is_unsent = np.isin(draws.phase[rows], (OPEN, LISTED)), draws.owed[rows] == Do.GRANT.value
     state.drop(rows[~is_open])
     state.unseat(rows[is_open])
@@ -147,6 +149,18 @@ def _dismiss(state: State, rows: Array, now: float) -> None:
     ending.lose(
         state, rows, cause, now, cut_short=is_known & (fate == DIED), suspect=_SUSPECT[fate] * is_blamed
     )
+
+
+def _without_known_failures(state: State, rows: Array) -> Array:
+    """A failure that was kept back stands, and is settled next turn. To rerun it would favour passes."""
+    draws = state.draws
+    has_failed = (draws.phase[rows] == OPEN) & (draws.told[rows] == Happened.STARTED.value)
+    has_failed &= np.isin(draws.cause[rows], _OWN_FAULTS) & ~state.workers.has_notice[draws.worker[rows]]
+    failed = rows[has_failed]
+    draws.told[failed], draws.text[failed] = Happened.FAILED, _UNTOLD
+    state.vacate(failed)
+    draws.ended.add(failed)
+    return rows[~has_failed]
 
 
 def _are_blamed(state: State, rows: Array, fate: Array) -> Array:

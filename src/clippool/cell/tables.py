@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from clippool.cell.columns import Arena, Array, Shortlist, Table, column
-from clippool.model.limits import MAX_METRICS
+from clippool.model.limits import MAX_DEADLINE_S, MAX_METRICS
 from clippool.model.named_limits import MAX_JOB_LIMITS
 
 # A draw's phase says what the job's table and its worker have to do with it.
@@ -66,6 +66,7 @@ class DrawTable(Table):
     is_busy = column(bool)  # it has or awaits a slot, as far as is known
     began = column(np.float64)  # by its worker's clock
     age = column(np.float32)  # at its worker's last frame or its end. 0 before its start, and NaN if unknown
+    most_age = column(np.float32, MAX_DEADLINE_S)  # its length, if its worker keeps its end back
     is_recorded = column(bool)  # as evidence on its worker, or is not to be
     is_along = column(bool)  # it starts and ends with an earlier draw of its run, so its length says nothing
     cause = column(np.uint8)
