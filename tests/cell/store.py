@@ -30,7 +30,7 @@ class Job:
         for row in rows:
             old = self.rows.get(key := (row.rollout, row.draw))
             assert not old or old.stage == Stage.GRANTED or key in self.void, f"{old} was final, before {row}"
-            self.rows[key] = row
+            self.rows[key] = row._replace(epoch=1)
         self.ages.update(ages)
         if is_over and self.over_at is None:
             self.over_at = now
@@ -87,7 +87,7 @@ class Job:
             self.draws(others),
             np.array([key in self.void for key in others], bool),
             np.array([self.ages.get(key, math.nan) for key in others], np.float32),
-            self.draws(sorted(firsts)[:: len(firsts) // 512 + 1]),
+            self.draws(sorted(firsts)[:: 1 if self.spec.stop else len(firsts) // 512 + 1]),
             self.without,
             note=self.notes.total([]),
             elapsed_s=max(now - self.accepted_at, 0),

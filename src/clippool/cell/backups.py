@@ -8,7 +8,6 @@
 | RACE | One of the last draws of a `seeded` job, which outlasts the others | If it ends first |
 | CHECK | A finished rollout of a `seeded` job | Never. It must give the same scores |
 
-A race stops its loser, so races alone would never show that a job is not seeded. They wait for the checks.
 A draw that a later one overtakes is saved as `overdue`, which shows if the job then proves not to be seeded.
 """
 
@@ -16,29 +15,23 @@ import numpy as np
 
 from clippool.cell import copies, ending
 from clippool.cell.columns import Array, grouped, ranks, totals, where
-from clippool.cell.lengths import Running
+from clippool.cell.lengths import Running, start_of
 from clippool.cell.state import State
 from clippool.cell.tables import CHECK, HUNG, NO_SCORE, OPEN, RACE, RESERVE
 from clippool.model.causes import Cause
 from clippool.model.changes import Loaded
 from clippool.wire.fleet import Do
-from clippool.wire.work import MAX_BEAT_S
 
-MAX_CHECKS, CHECKED_SHARE = 16, 0.125  # of a seeded job's rollouts. Up to as many again are spare
 RACED_SHARE, RACED_SHARDS = 0.03, 4
-MISSED_BEAT_S = 1.5 * MAX_BEAT_S
+USUAL_SHARE = 0.9  # of the finished draws, which one must outlast to be raced
 YOUNG_S = 15.0  # beside a longer draw, the wait for a silent worker is not worth a false alarm
 LAST_CALL_S, LAST_CALL_SHARE = 2.0, 0.1  # before the deadline, or of it
 
 
 def describe(state: State, job: int, loaded: Loaded) -> None:
     jobs, spec = state.jobs, loaded.spec
-    jobs.copies[job], jobs.is_seeded[job] = spec.policy.copies, spec.seeded
+    jobs.copies[job] = spec.policy.copies
     jobs.is_granted_whole[job] = spec.policy.kind in ("replicate", "parity")
-    checks = min(MAX_CHECKS, int(CHECKED_SHARE * jobs.size[job])) * (
-        jobs.is_seeded[job] & jobs.may_hedge[job]
-    )
-    jobs.unconfirmed[job], jobs.unplanned[job] = checks, checks + min(jobs.per_shard[job], checks)
     jobs.races[job] = max(RACED_SHARE * jobs.size[job], RACED_SHARDS * jobs.per_shard[job])
 
 
@@ -47,28 +40,32 @@ def _may_race(state: State) -> Array:
     return jobs.is_seeded & jobs.may_hedge & (jobs.unconfirmed <= 0) & (jobs.undealt == jobs.kept_back)
 
 
-def _are_missing(state: State) -> Array:
-    return state.workers.listened_s < state.listened_s - state.lag_s - MISSED_BEAT_S
-
-
 def review(state: State, running: Running, now: float) -> None:
     """Asks for copies."""
-    draws, jobs, is_missing = state.draws, state.jobs, _are_missing(state) & (state.workers.busy > 0)
+    draws, jobs, is_missing = state.draws, state.jobs, copies.are_missing(state) & (state.workers.busy > 0)
     is_late = now > jobs.ends_at - jobs.deadline_s / 2
     may_race = _may_race(state) & (jobs.races > 0)
     if not (is_missing.any() or is_late.any() or may_race.any()):
         return
     at = where(draws.phase.take(running.rows) == OPEN)
-    rows, age_s, p99_s = running.rows[at], running.age_s[at], state.groups.p99_s[running.group[at]]
+    rows, age_s, group = running.rows[at], running.age_s[at], running.group[at]
     job = draws.job[rows]
     is_young = (age_s < YOUNG_S) & (draws.deaths[rows] == 0)  # or its copy might kill another worker
     is_last_wave = jobs.may_hedge & (jobs.left - jobs.kept_back <= 2 * jobs.busy) & (jobs.copies == 1)
     copies.ask(state, rows[is_missing[running.worker[at]] & is_last_wave[job] & is_young], RESERVE)
     copies.ask(state, rows[jobs.may_hedge[job] & _are_hung(state, rows)], HUNG)
-    at = where(may_race[job] & (age_s > p99_s) & (state.families.purpose[draws.family[rows]] == 0))
+    at = where(may_race[job] & (state.families.purpose[draws.family[rows]] == 0))
+    at = at[age_s[at] > _usual_s(state, group[at])]
     at = at[np.lexsort((-age_s[at], job[at]))]
     raced = copies.ask(state, rows[at[ranks(job[at]) < jobs.races[job[at]]]], RACE)
     np.subtract.at(jobs.races, draws.job[raced], 1)
+
+
+def _usual_s(state: State, group: Array) -> Array:
+    own, place = np.unique(group, return_inverse=True)
+    sums = state.groups.finished[own].cumsum(1)
+    lengths_s = start_of((sums >= USUAL_SHARE * sums[:, -1:]).argmax(1) + 1)
+    return np.where(sums[:, -1] > 0, lengths_s, np.inf)[place]
 
 
 def _are_hung(state: State, rows: Array) -> Array:
@@ -100,7 +97,7 @@ def settle(state: State, now: float) -> None:
     jobs.unplanned[~needs_checks] = 0
     is_spare = is_check & ~needs_checks[job]
     families.free(where(is_spare & (families.open == 0)))
-    is_recalled = (families.purpose == RESERVE) & ~_are_missing(state)[families.workers[:, 0]]
+    is_recalled = (families.purpose == RESERVE) & ~copies.are_missing(state)[families.workers[:, 0]]
     is_touched = (families.has_news & ~is_check | is_decided | is_spare | is_recalled) & (families.open > 0)
     if not is_touched.any():
         return

@@ -8,8 +8,10 @@ from clippool.cell.columns import NO_ROWS, Array, are_first, grouped, ranks, tot
 from clippool.cell.state import State
 from clippool.cell.tables import NO_SCORE, REPLICA
 from clippool.model.spans import spans
+from clippool.wire.work import MAX_BEAT_S
 
 ROUNDS, IDLE_ROUNDS = 16, 5  # of pairing seats with families at random: in all, and in a row with no fit
+MISSED_BEAT_S = 1.5 * MAX_BEAT_S
 PASS_S = 0.1  # a copy that fits no seat lets other work go first for this long
 
 
@@ -31,6 +33,11 @@ def ask(state: State, rows: Array, purpose: int = REPLICA) -> Array:
     return rows
 
 
+def are_missing(state: State) -> Array:
+    """By worker: whether it has missed a beat."""
+    return state.workers.listened_s < state.listened_s - state.lag_s - MISSED_BEAT_S
+
+
 def _due(state: State, now: float) -> Array:
     families = state.families
     return where((families.wanted > 0) & (families.due_at <= now) & (state.jobs.left.take(families.job) > 0))
@@ -46,7 +53,11 @@ class Spread:
     """By job: how many of the sound workers may run it, and in how many zones."""
 
     def __init__(self, state: State, is_sound: Array) -> None:
-        workers, matrix, sound = state.workers, state.eligibility.matrix, where(is_sound)
+        workers, matrix, sound = (
+            state.workers,
+            state.eligibility.matrix,
+            where(is_sound & ~are_missing(state)),
+        )
         zones, zone = np.unique(workers.zone[sound], return_inverse=True)
         counts = np.bincount(workers.kind[sound] * len(zones) + zone, minlength=len(matrix) * len(zones))
         counts = matrix.T @ counts.reshape(len(matrix), len(zones))
@@ -126,7 +137,7 @@ def _fit(state: State, own: Array, worker: Array, spread: Spread) -> Array:
     others, job, zone = state.families.workers[own], state.families.job[own], state.workers.zone
     count, is_near = np.count_nonzero(others, 1), (zone[others] == zone[worker, None]) & (others > 0)
     is_apart = ~(others == worker[:, None]).any(1) & ((count >= spread.zones[job]) | ~is_near.any(1))
-    return is_apart | (count >= spread.workers[job])
+    return (is_apart | (count >= spread.workers[job])) & ~are_missing(state)[worker]
 
 
 def join(state: State, family: Array) -> Array:

@@ -66,7 +66,8 @@ class Dealer:
             self.demand = np.maximum(self.demand, jobs.is_out & (jobs.left > 0) & (jobs.busy == 0))  # a trial
         self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
         if self.supply.any():
-            target = workers.target if state.lag_s <= BEHIND_S else workers.slots
+            may_wait = (state.lag_s <= BEHIND_S) & (workers.failing_since == np.inf)  # or they may all fail
+            target = np.where(may_wait, workers.target, workers.slots)
             target = runs.targets(state, target) if state.has_shard_workers else target
             self.fill(np.maximum(target - workers.busy, 0) * are_sound(state), self.supply > 0, now)
             if (is_slow := workers.slowness > 1).any():  # they run the jobs that no other may
@@ -87,15 +88,22 @@ class Dealer:
         """Deal the wanted jobs to so many seats of each worker."""
         state, jobs, takers = self._state, self._state.jobs, where(room)
         takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
-        for own, may_run in self._pools(takers, are_wanted):
-            supply, seats = self.supply * may_run, np.minimum(room[own], self._most_grants(own))
+        pools = [
+            (own, may_run, np.minimum(room[own], self._most_grants(own)))
+            for own, may_run in self._pools(takers, are_wanted)
+        ]
+        withheld: Array | int = 0
+        if state.limits.count and pools:
+            reach = sum(may_run * seats.sum() for _, may_run, seats in pools)
+            withheld = self.supply - limits.share_out(state, np.minimum(self.supply, reach))
+            withheld *= state.jobs.limits[:, 0] > 0
+        for own, may_run, seats in pools:
+            supply = (self.supply - withheld) * may_run
             if is_by_shard := state.workers.runs_shards.item(own[0]):
                 self._reruns = runs.gather(state, self._reruns, may_run)
                 supply = np.minimum(
                     supply, self._waiting(-((jobs.kept_back - jobs.undealt) // jobs.shard_cards), now)
                 )
-            if state.limits.count and seats.any():
-                supply = limits.share_out(state, supply)
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
                 served, counts, are_small = self.shares.split(supply, count)
                 self._budget -= (count := int(counts.sum()))
@@ -155,7 +163,11 @@ class Dealer:
         self.supply[served] -= counts
         is_by_shard = len(worker) > 0 and state.workers.runs_shards.item(worker[0])
         has_copies = state.families.count or (jobs.copies.take(served) > 1).any()
-        urgency = np.where(self.are_passing().take(served), FIRST, are_small * SOON).repeat(counts)
+        # A job that is served while a more urgent one waits has had its turn in a round, and is not passed.
+        is_first = self.are_passing()
+        is_first |= np.bincount(jobs.owner, is_first & (self.supply > 0)).take(jobs.owner) > 0
+        is_soon = are_small | (jobs.limits[served, 0] > 0)
+        urgency = np.where(is_first.take(served), FIRST, is_soon * SOON).repeat(counts)
         job = served.repeat(counts)
         rank, rows = ranks(job), np.zeros(len(job), np.intp)
         if len(self._reruns):

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from clippool.cell import families, records, scores
+from clippool.cell import families, records, scores, seeding
 from clippool.cell.columns import NO_ROWS, Array, sizes_of
 from clippool.cell.state import State
 from clippool.cell.tables import ENDED, NO_SEAT, QUEUED
@@ -25,16 +25,18 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         written["cut_short"] = (written["trace_bytes"] > 0) & (written["cause"] == 0)  # a summary
         records.keep(state, rows, values := scores.values_of(given))
         is_alone = None
+        if state.jobs.is_seeded.any():
+            seeding.waive(state, draws.job.take(rows), written)
         if state.families.count or state.jobs.unplanned.any():
             is_alone = families.note_scores(state, rows, given)
         _count(state, rows, values, is_alone)
 
 
-def deny(state: State, rows: Array, due_at: float | Array, cause: int | Array = 0) -> Array:
-    """They never began, or were handed back, as RETRIED. Returns their reruns."""
+def deny(state: State, rows: Array, due_at: float | Array) -> Array:
+    """They never began. Returns their reruns."""
     if not len(rows):
         return NO_ROWS
-    state.journal.write(rows, Stage.DENIED)["cause"] = cause
+    state.journal.write(rows, Stage.DENIED)
     return _rerun(state, rows, due_at)
 
 

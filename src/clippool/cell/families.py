@@ -4,20 +4,16 @@ The lowest number that has a score counts, and numbers are given before any draw
 in for a draw that is lost, and the rollout is run again only once all of them are.
 """
 
-import logging
-
 import numpy as np
 
-from clippool.cell import scores
-from clippool.cell.columns import Array, distinct, grouped, ranks, sizes_of, where
+from clippool.cell import scores, seeding
+from clippool.cell.columns import Array, distinct, grouped, ranks, where
 from clippool.cell.state import State
 from clippool.cell.tables import CHECK, NO_SCORE
 from clippool.wire.fleet import Happened
 
 INHERITED = "job", "rollout", "group", "failures", "deaths"
 MAX_NEW_DEATHS = 2  # many copies may have met one fault
-
-logger = logging.getLogger(__name__)
 
 
 def found(state: State, rows: Array) -> Array:
@@ -70,29 +66,11 @@ def note_scores(state: State, rows: Array, given: list[bytes]) -> Array:
     rank = ranks(family[kin])
     for turn in range(rank.max(initial=-1) + 1):  # a family's scores may come together
         at = kin[rank == turn]
-        _compare(state, family[at], packed[at])
+        seeding.compare(state, rows[at], packed[at])
         at = at[draws.draw[rows[at]] < families.best[family[at]]]
         families.best[family[at]], families.scores[family[at]] = draws.draw[rows[at]], packed[at]
     families.has_news[family[kin]], families.wanted[family[kin]] = True, 0
     return family == 0
-
-
-def _compare(state: State, own: Array, packed: Array) -> None:
-    """A job is `seeded` until two draws of one rollout differ."""
-    families, jobs = state.families, state.jobs
-    is_pair = jobs.is_seeded[families.job[own]] & (sizes_of(families.scores[own].tolist()) > 0)
-    if len(own := own[is_pair]):
-        one, other = (scores.values_of(each.tolist()) for each in (families.scores[own], packed[is_pair]))
-        job = families.job[own]
-        np.subtract.at(jobs.unconfirmed, job, 1)
-        differing = own.repeat(jobs.metrics[job])[~np.isclose(one, other, 1e-6, 0, equal_nan=True)]
-        for family in differing[np.unique(families.job[differing], True)[1]].tolist():
-            job = families.job[family]
-            jobs.is_seeded[job] = jobs.unplanned[job] = 0
-            shard = families.rollout[family] // jobs.per_shard[job]
-            logger.warning(
-                "job %s is no longer taken as seeded: two runs of shard %d differ", jobs.id[job], shard
-            )
 
 
 def leave(state: State, rows: Array) -> None:

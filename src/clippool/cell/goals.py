@@ -10,9 +10,11 @@ import math
 
 import numpy as np
 
+from clippool.cell import scores
 from clippool.cell.columns import Array, where
 from clippool.cell.state import State
-from clippool.cell.tables import ACTIVE
+from clippool.cell.tables import ACTIVE, ENDED
+from clippool.model.changes import Loaded
 from clippool.stopping import Rule, Scores, looks_of, order_of, waiting
 from clippool.stopping.order import MIN_LOOK_COVERAGE
 
@@ -25,18 +27,21 @@ logger = logging.getLogger(__name__)
 
 
 class Looks:
-    def __init__(self, state: State, job: int, is_fresh: Array, is_finished: Array) -> None:
-        """The arrays are by rollout. `is_finished` has those whose scores it will not be told."""
-        spec = state.jobs.spec[job]
+    def __init__(self, state: State, job: int, is_fresh: Array, loaded: Loaded) -> None:
+        """`is_fresh` is by rollout. The sample has all first scores, unless they are very many."""
+        spec, sample, is_unseen = loaded.spec, loaded.sample, loaded.is_done.copy()
+        is_unseen[seen := sample.array["rollout"]] = False
         self.rule, self.sizes, order = Rule(spec), looks_of(spec), order_of(spec)
         fresh = is_fresh.reshape(spec.shards, -1).sum(1)[order]
         self.beyond = dict(
             zip(self.sizes, fresh.sum() - fresh.cumsum()[np.array(self.sizes) - 1], strict=True)
         )
-        self.unseen = where(is_finished.reshape(spec.shards, -1).sum(1)).tolist()
+        self.unseen = where(is_unseen.reshape(spec.shards, -1).sum(1)).tolist()
         self.deal_to = self.sizes[0]
+        self.is_met, self.overdue = False, 0  # so many draws were given up waiting for at an earlier look
         self.left, self.changed_at, self.closes_by = -1, -math.inf, math.inf
         state.shards.reserve(job, spec.shards * state.jobs.metrics.item(job))
+        scores.tally_shards(state, np.full(len(seen), job), seen, sample.score_matrix.ravel())
         state.jobs.kept_back[job] = self.beyond[self.deal_to]
 
 
@@ -56,25 +61,35 @@ def _advance(state: State, job: int, looks: Looks, now: float) -> None:
     if (left := jobs.left.item(job)) != looks.left:
         looks.left, looks.changed_at = left, now
         if left - jobs.kept_back[job] <= (1 - MIN_LOOK_COVERAGE) * looks.deal_to * per_shard:
-            _read(state, job, looks, now)
+            _read(state, job, looks)
     usual_s = state.groups.p99_s[state.groups.rows_of(np.array([job]))].max()
     is_few = (awaited := left - jobs.kept_back.item(job)) > 0 and waiting.are_few(awaited, looks.deal_to)
-    if now > looks.closes_by or (is_few and waiting.is_overdue(now - looks.changed_at, usual_s)):
-        looks.deal_to = waiting.look_after(looks.sizes, looks.deal_to)
-        looks.changed_at, looks.closes_by = now, math.inf
+    is_overdue = is_few and (
+        awaited <= looks.overdue or waiting.is_overdue(_waited_s(state, job, now), usual_s)
+    )
+    if looks.is_met and (is_overdue or not awaited) and jobs.spec[job].close != "hold":
+        pooling_s = CLOSING_READINGS * REST_S_PER_SHARD * looks.deal_to
+        looks.closes_by = min(looks.closes_by, now + CLOSING_S + 2 * state.journal.save_s + pooling_s)
+    if now > looks.closes_by or (is_overdue and not looks.is_met):
+        looks.deal_to, looks.overdue = waiting.look_after(looks.sizes, looks.deal_to), awaited * is_few
+        looks.changed_at, looks.closes_by, looks.is_met = now, math.inf, False
 
 
-def _read(state: State, job: int, looks: Looks, now: float) -> None:
+def _waited_s(state: State, job: int, now: float) -> float:
+    """For the last draws of a look: since the youngest began, or since the last end if that is longer."""
+    draws, rows = state.draws, where(state.draws.job == job)
+    youngest_s = np.nan_to_num(draws.age[rows[draws.phase[rows] != ENDED]]).min(initial=math.inf)
+    return max(float(youngest_s), now - state.jobs.looks[job].changed_at)
+
+
+def _read(state: State, job: int, looks: Looks) -> None:
     try:
         advice = looks.rule.advise(_scores(state, job, looks), looks.unseen)
     except Exception:  # one job's error must not stop the others. Its replicas say what is wrong
         logger.exception("failed to check a job's goal, so all of its shards are dealt")
         looks.deal_to = looks.sizes[-1]
         return
-    looks.deal_to = max(advice.deal_to, looks.deal_to)
-    if advice.is_met and state.jobs.left[job] == looks.beyond[looks.deal_to]:
-        pooling_s = CLOSING_READINGS * REST_S_PER_SHARD * looks.deal_to
-        looks.closes_by = now + CLOSING_S + 2 * state.journal.save_s + pooling_s
+    looks.deal_to, looks.is_met = max(advice.deal_to, looks.deal_to), advice.is_met
 
 
 def _scores(state: State, job: int, looks: Looks) -> Scores:

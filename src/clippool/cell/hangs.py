@@ -47,7 +47,8 @@ def review(state: State, running: Running, now: float) -> None:
         np.add.at(groups.hung, group[is_scored := is_hung & is_learnt & jobs.on_timeout[job].astype(bool)], 1)
         _note_slowing(state, group[is_scored], age_s[is_scored], now)
         groups.was_waited_for[group[is_hung & (age_s > patience_s)]] = True
-        # A worker that has finished no draw of the job may still be setting up.
+        # A worker may still be setting up for its first draw of the job, or may have been paused.
+        is_proven &= state.workers.returned_at[draws.worker[rows]] < draws.at[rows]
         may_score = ~is_learnt | ~is_blind & is_proven
         worker = draws.worker[rows]  # nothing says which of a list's rollouts hangs
         may_score &= (
@@ -65,6 +66,7 @@ def _note_slowing(state: State, group: Array, age_s: Array, now: float) -> None:
     groups.streak[new], groups.streak_at[new], groups.streak_count[new] = 0, now, groups.count[new]
     np.add.at(groups.streak, group, 1)
     is_slowed = (groups.streak[group] >= SLOWING_DRAWS) & (now - age_s >= groups.streak_at[group])
+    groups.finished[group[is_slowed]] = 0
     lengths.tally(state, group[is_slowed], age_s[is_slowed])
 
 

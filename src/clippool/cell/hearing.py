@@ -13,6 +13,7 @@ from clippool.wire.work import MAX_RETRY_S
 
 STARTED, DENIED = Happened.STARTED.value, Happened.DENIED.value
 DRIFT = 0.05  # of the time that passes: how fast a lasting delay comes to be taken for a worker's usual one
+PAUSE_S = 5.0
 LEAST_AGE_S = 1e-6  # of a draw that was heard to start
 
 
@@ -27,6 +28,7 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     is_next = workers.frames.take(heard) > 0  # a session's first frame tells of an unknown span of time
     span_s = np.where(is_next, clock_s - workers.clock_s.take(heard), 0)
     workers.frames[heard], workers.clock_s[heard] = heads["number"].astype(np.int64) + 1, clock_s
+    workers.returned_at[heard.compress((waited_s > PAUSE_S) & (waited_s < MAX_DEADLINE_S))] = now
     workers.heard_at[heard], workers.listened_s[heard] = now, state.listened_s
     workers.asked_at[heard.compress(~workers.is_unanswered.take(heard))] = now
     workers.slots[heard], workers.is_unanswered[heard] = heads["slots"], True

@@ -6,7 +6,19 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.cell import backups, decks, families, goals, lengths, limits, records, runs, scores, versions
+from clippool.cell import (
+    backups,
+    decks,
+    families,
+    goals,
+    lengths,
+    limits,
+    records,
+    runs,
+    scores,
+    seeding,
+    versions,
+)
 from clippool.cell.columns import Array, are_first, where
 from clippool.cell.eligibility import Terms
 from clippool.cell.state import State
@@ -59,13 +71,14 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
         limits.describe(state, job, loaded)
         backups.describe(state, job, loaded)
+        seeding.describe(state, job, loaded)
         group_of = spec.group_index()
         is_fresh = ~loaded.is_done
         is_fresh[loaded.draws.array["rollout"]] = False
         begun = runs.split_off(loaded, is_fresh, jobs.per_shard.item(job))
         decks.begin(state, job, is_fresh)
         if spec.stop:
-            jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded.is_done)
+            jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded)
         if loaded.draws.rows:
             state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
             _read_draws(state, job, loaded, begun, group_of, now)
@@ -146,18 +159,17 @@ def _read_draws(state: State, job: int, loaded: Loaded, begun: Array, group_of: 
     whose = (is_first := are_first(rollouts)).cumsum() - 1
     last = np.append(where(is_first)[1:], len(table)) - 1
     is_scored = is_real & (stage == Stage.SCORED.value)
-    is_loss = is_real & (stage == Stage.LOST.value)
+    is_own = is_real & (table["epoch"] > 0)  # and not inherited
+    is_loss = is_own & (stage == Stage.LOST.value)
     is_death = is_loss & table["cut_short"]
-    is_failure = is_loss | is_real & (stage == Stage.DENIED.value)
+    is_failure = is_loss | is_own & (stage == Stage.DENIED.value)
     is_failure &= ~is_death & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
     failures, deaths, scored = (np.bincount(whose, one) for one in (is_failure, is_death, is_scored))
     is_short = (scored == 0) & ~loaded.is_done[rollouts[last]]
     opened = where(is_real & (stage == Stage.GRANTED.value))
     best = np.where(loaded.is_done[rollouts[last]], 0, NO_SCORE).astype(np.uint32)
     np.minimum.at(best, whose[is_scored], table["draw"][is_scored])
-    state.jobs.refusals[job] = np.count_nonzero(
-        (stage == Stage.DENIED.value) & (cause == Cause.RETRIED.value)
-    )
+    state.jobs.refusals[job] = np.count_nonzero(stage == Stage.DENIED.value)
     is_waiting = is_short.copy()
     is_waiting[whose[opened]] = False
 

@@ -17,14 +17,11 @@ from clippool.cell import ending
 from clippool.cell.columns import Array, where
 from clippool.cell.state import State
 from clippool.cell.strikes import STREAK
-from clippool.cell.tables import JOB_MARKS, NO_LIMIT, QUEUED
-from clippool.model.causes import Cause
+from clippool.cell.tables import CLAIMED, ENDED, JOB_MARKS, NO_LIMIT, QUEUED
 
 FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
 RETRIES_PER_DEADLINE = 30
-OTHERS_FIRST_S = (
-    1.0  # a worker leaves the retry of its own failure to others for this long, or longer if the last
-)
+OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
 PASS_S = 0.1  # a rerun that was passed over lets other work go first for this long
 SUSPECT_DEATHS = 2  # one is most often the worker's own
 DEATHS_PER_FAILURE = 2
@@ -41,15 +38,21 @@ def longest_wait_s(state: State, jobs: Array) -> Array:
 
 
 def note_success(state: State, rows: Array, now: float) -> None:
+    jobs, job = state.jobs, state.draws.job[rows]
+    state.workers.has_scored[state.draws.worker[rows], job % JOB_MARKS] = True
+    jobs.sound_rollout[job], jobs.worked_at[job] = state.draws.rollout.take(rows), state.draws.at.take(rows)
+    end_streaks(state, rows, now)
+
+
+def end_streaks(state: State, rows: Array, now: float) -> None:
+    """These draws have scored, or have far outlived the failures."""
     jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
-    jobs.sound_rollout[job] = state.draws.rollout.take(rows)
     recovered = job[jobs.is_out[job]]
     jobs.recovered_at[recovered] = jobs.rests_until[recovered] = now
     jobs.streak[job] = jobs.streak_worker[job] = jobs.handed_back[job] = jobs.is_out[job] = 0
     workers.streak[worker] = workers.is_failing[worker] = 0
-    workers.has_scored[worker, job % JOB_MARKS] = True
     state.strikes.clear(worker, job)
-    jobs.failed_s[job] = workers.failed_s[worker] = np.inf
+    jobs.failed_s[job] = workers.failed_s[worker] = workers.failing_since[worker] = np.inf
 
 
 def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool | Array = True) -> None:
@@ -67,20 +70,23 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     np.minimum.at(workers.failed_s, worker, draws.age[rows])
     # One or two shards that have never scored may just be bad.
     is_wide = (jobs.size[job] >= STREAK * jobs.per_shard[job]) | (jobs.left[job] < jobs.size[job])
-    _note_outages(state, job[is_wide & is_first], worker[is_wide & is_first], now)
-    _note_streaks(state, job[is_own := is_wide & ~jobs.is_out[job]], worker[is_own], now)
-    is_excused = jobs.is_out[job] | (draws.at[rows] < jobs.recovered_at[job])
+    is_wide &= ~(is_excused := draws.at[rows] < jobs.recovered_at[job])
+    # A worker that goes on failing once others have ended the outage may have been its cause.
+    is_repeat = workers.failing_since[worker] <= np.minimum(jobs.recovered_at[job], jobs.worked_at[job])
+    workers.failing_since[worker] = np.minimum(workers.failing_since[worker], now)
+    _note_outages(state, job[is_new := is_wide & is_first & ~is_repeat], worker[is_new], now)
+    is_own = is_wide & ~jobs.is_out[job]
+    _note_streaks(state, job[is_own], worker[is_own], np.where(is_repeat[is_own], STREAK, 1), now)
+    is_excused |= jobs.is_out[job]
     is_excused |= _are_suspected(state, worker, job) & (workers.trials[worker] < 0)
     draws.failures[rows] += ~is_excused
     draws.has_failed[rows], failures, most = True, draws.failures[rows], jobs.max_attempts[job]
     wait_s = FIRST_RETRY_S * 2.0 ** (failures.clip(1, 16) - 1)
     wait_s = np.minimum(np.minimum(wait_s, MAX_RETRY_S), longest_wait_s(state, job))
     wait_s *= is_first | (failures < most)  # a first failure may yet turn out to have begun a streak
-    wait_s += jobs.cleanup_s[job] * (draws.is_busy[rows] & ~jobs.may_hedge[job])
-    others_first_s = np.where(failures + 1 < most, OTHERS_FIRST_S, longest_wait_s(state, job))
     is_rerun = ending.need_reruns(state, rows)
     reruns = ending.lose(state, rows, cause, now + wait_s)
-    draws.shuns_until[reruns] = draws.at[reruns] + others_first_s[is_rerun]
+    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
     draws.is_charged[reruns] = ~is_excused[is_rerun]
 
 
@@ -103,11 +109,11 @@ def _note_outages(state: State, job: Array, worker: Array, now: float) -> None:
         _excuse(state, queued[np.isin(state.draws.job[queued], out) & (state.draws.failures[queued] == 1)])
 
 
-def _note_streaks(state: State, job: Array, worker: Array, now: float) -> None:
+def _note_streaks(state: State, job: Array, worker: Array, strikes: Array, now: float) -> None:
     workers, was_suspected = state.workers, _are_suspected(state, worker, job)
     np.add.at(workers.streak, worker, 1)
     workers.is_failing[worker] |= workers.streak[worker] >= STREAK
-    state.strikes.add(worker, job)
+    state.strikes.add(worker.repeat(strikes), job.repeat(strikes))
     new = worker[_are_suspected(state, worker, job) & ~was_suspected]
     workers.trials[new], workers.trial_at[new] = 0, now
 
@@ -117,11 +123,16 @@ def _are_suspected(state: State, worker: Array, job: Array) -> Array:
     return flags
 
 
-def excuse_workers(state: State, workers: Array) -> None:
-    """These have failed their trials too, so their last failures were not the rollouts' doing."""
-    if len(workers):
-        queued = state.draws.queued.peek()
-        _excuse(state, queued[np.isin(state.draws.loser[queued], workers)])
+def excuse_workers(state: State, trials: Array) -> None:
+    """These have failed too, so their workers' last failures were not the rollouts' doing.
+
+    A trial of a job that has never scored speaks only for that job.
+    """
+    if len(trials):
+        draws, queued = state.draws, state.draws.queued.peek()
+        worker, job, loser = draws.worker[trials], draws.job[trials], draws.loser[queued]
+        is_excused = np.isin(loser, worker[state.jobs.sound_rollout[job] >= 0])
+        _excuse(state, queued[is_excused | np.isin(loser << 32 | draws.job[queued], worker << 32 | job)])
 
 
 def _excuse(state: State, rows: Array) -> None:
@@ -145,7 +156,7 @@ def hand_back(state: State, rows: Array, now: float) -> None:
     pause_s = np.maximum(np.maximum(retry_s, 2 * draws.age[rows]), MIN_WIDENING_S)[is_over]
     jobs.retry_s[own] = np.minimum(pause_s, longest_wait_s(state, own))
     jobs.window[own], jobs.widening[own], jobs.widens_at[own] = jobs.busy[own], 1, now + jobs.retry_s[own]
-    reruns = ending.deny(state, rows, now + retry_s, Cause.RETRIED)
+    reruns = ending.deny(state, rows, now + retry_s)
     draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
 
 
@@ -190,13 +201,27 @@ def due_reruns(state: State, now: float) -> Array:
         )
     if len(spent := rows[is_spent]):  # a shard function cannot skip a rollout
         ending.give_up(state, np.concatenate([spent, state.disband(spent)]))
-    return rows.compress(~is_spent & ~has_no_try)
+    return _after_clean_up(state, rows.compress(~is_spent & ~has_no_try), now)
+
+
+def _after_clean_up(state: State, rows: Array, now: float) -> Array:
+    """Under the policy `none`, a rerun waits for as long as a stopped draw of its rollout has a slot."""
+    draws = state.draws
+    if not (is_alone := ~state.jobs.may_hedge[draws.job[rows]]).any():
+        return rows
+    stopped = where(draws.is_busy & ((draws.phase == ENDED) | (draws.phase == CLAIMED)))
+    own, others = (draws.job[each] << 32 | draws.rollout[each] for each in (rows, stopped))
+    must_wait = is_alone & np.isin(own, others)
+    draws.at[rows[must_wait]] = now + PASS_S
+    return rows[~must_wait]
 
 
 def may_run_on(state: State, reruns: Array, worker: Array, has_others: Array, now: float) -> Array:
     """Whether each rerun may go to the worker that it drew. Those that may not are put off."""
     draws = state.draws
     may_run: Array = ~((draws.loser[reruns] == worker) & (now < draws.shuns_until[reruns]) & has_others)
+    if len(at := where(draws.has_failed[reruns] | (draws.deaths[reruns] > 0))):
+        may_run[at] &= ~(_are_doubted(state, reruns[at], worker[at]) & has_others[at])
     if len(suspects := where(may_run & (draws.deaths[reruns] >= SUSPECT_DEATHS))):
         # Rollouts that may kill are kept apart, more strictly with each death, so that the innocent finish.
         held = where((draws.deaths >= SUSPECT_DEATHS) & draws.is_busy)
@@ -208,6 +233,25 @@ def may_run_on(state: State, reruns: Array, worker: Array, has_others: Array, no
             load[one] += more * has_room
     draws.at[reruns[~may_run]] = now + PASS_S
     return may_run
+
+
+def _are_doubted(state: State, reruns: Array, worker: Array) -> Array:
+    """A worker that has given the job no score may be broken, and must not use up a rollout's tries.
+
+    So it leaves to others a rollout that it lost before, even in an earlier run. It leaves to those that have
+    scored a rollout's last try, one that may kill, and any retry once it has failed itself.
+    """
+    draws, workers, job = state.draws, state.workers, state.draws.job[reruns]
+    is_proven = workers.has_scored[worker, marks := job % JOB_MARKS]
+    if is_proven.all():
+        return ~is_proven
+    is_fit = workers.is_linked & (workers.slots > 0) & ~workers.is_failing & (workers.slowness == 1)
+    is_risky = (draws.failures[reruns] + 1 >= state.jobs.max_attempts[job]) & draws.is_charged[reruns]
+    is_risky |= (draws.deaths[reruns] >= SUSPECT_DEATHS) | (workers.streak[worker] > 0)
+    is_risky &= workers.has_scored[is_fit].any(0)[marks]
+    has_died = (workers.account[draws.loser[reruns]] == workers.account[worker]) & (draws.deaths[reruns] > 0)
+    has_died &= (workers.account[is_fit] != workers.account[is_fit][:1]).any()
+    return ~is_proven & (is_risky | has_died)
 
 
 def _load(state: State, rows: Array, worker: Array) -> Array:

@@ -96,7 +96,8 @@ class Shares:
         if self.is_stale or not np.array_equal(self._owners, jobs.owner):
             active = where(jobs.left)
             rank = jobs.owner[active] << 32 | 2**31 - jobs.priority[active]
-            order = np.lexsort((jobs.accepted_ms[active], rank))
+            # A limit is scarcer than seats, so the jobs that name one pass the others.
+            order = np.lexsort((jobs.accepted_ms[active], jobs.limits[active, 0] == 0, rank))
             self._by_age, self._owners, self.is_stale = active[order], jobs.owner.copy(), False
             self._by_size = self._by_age[np.lexsort((jobs.size[self._by_age], rank[order]))]
 

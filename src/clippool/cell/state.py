@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from clippool.cell.accounts import Accounts
-from clippool.cell.columns import Array, Index, where
+from clippool.cell.columns import Array, Index, Shortlist, where
 from clippool.cell.eligibility import Eligibility
 from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
@@ -56,6 +56,7 @@ class State:
         self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
         self.records: list[bytes] = []  # as `records.RECORD`
         self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
+        self.waivers = Shortlist()  # as `seeding` packs them
         self.adds = 0
         self.must_match = False  # some claimed or listed draws may have become decidable
 
@@ -196,6 +197,11 @@ class State:
             self.discharge(rows)
             self.draws.free(rows)
 
+    def take_waivers(self, job: int) -> Array:
+        keys = self.waivers.take()
+        self.waivers.add(keys[keys >> 42 != job])
+        return keys[keys >> 42 == job]
+
     def clear_job(self, job: int) -> None:
         """Give back the ranges of a job that is no longer active."""
         for arena in self.by_job:
@@ -207,6 +213,8 @@ class State:
             self.runs.free(own)
         self.jobs.left[job] = self.jobs.undealt[job] = self.jobs.kept_back[job] = 0
         self.jobs.packs[job] = self.jobs.looks[job] = None
+        if self.jobs.is_seeded[job]:
+            self.take_waivers(job)
         if self.families.count and len(own := where(self.families.job == job)):
             self.draws.family[self.draws.job == job] = 0
             self.families.free(own)

@@ -164,6 +164,7 @@ class JobTable(Table):
     failed_s = column(np.float32, math.inf)  # the least age of those failures
     is_out = column(bool)  # in an outage: all of its draws seem to fail
     recovered_at = column(np.float64, -math.inf)
+    worked_at = column(np.float64, -math.inf)  # when a draw that has lately scored was granted
     handed_back = column(np.intp)  # since its last score
     refusals = column(np.intp)  # all the draws that were handed back
     window = column(np.intp, NO_LIMIT)  # how many may run, while those are too many
@@ -203,6 +204,7 @@ class WorkerTable(Table):
     offset_s = column(np.float64, math.inf)  # our clock less its own, for a frame that met no delay
     joined_at = column(np.float64)
     heard_at = column(np.float64, -math.inf)
+    returned_at = column(np.float64, -math.inf)  # from its last long silence
     listened_s = column(np.float64)  # `State.listened_s` then
     beat_s = column(np.float64, 1)
     fate = column(np.uint8)  # once it is given up: its place in `silence.FATES`
@@ -231,6 +233,7 @@ class WorkerTable(Table):
     allowance = column(np.float64, math.inf)  # of grants. It is finite only while it is hasty
     streak = column(np.intp)  # of failures, since its last score
     failed_s = column(np.float32, math.inf)
+    failing_since = column(np.float64, math.inf)  # its first failure since then, even in an outage
     is_failing = column(bool)
     trials = column(np.intp)  # good ones in a row, or minus the bad ones
     trial_at = column(np.float64, -math.inf)  # when its next one is due

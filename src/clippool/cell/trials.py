@@ -33,7 +33,8 @@ def review(state: State, now: float) -> None:
     job, worker = draws.job[rows], draws.worker[rows]
     failed_s = np.where(jobs.is_out[job], jobs.failed_s[job], workers.failed_s[worker])
     has_outlived = draws.age[rows] > OUTLIVING * failed_s + OUTLIVING_S
-    retries.note_success(state, rows[has_outlived], now)
+    has_outlived &= draws.age[rows] < 2 * state.groups.p99_s[state.group_rows(rows)]  # or it may hang
+    retries.end_streaks(state, rows[has_outlived], now)
     # One that nothing waits for any more only costs money.
     is_awaited = jobs.is_out[job] | workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
     is_long |= ~is_awaited & (workers.slowness[worker] == 1)
@@ -64,7 +65,7 @@ def _begin(state: State, rows: Array, now: float) -> None:
         is_fit = has_room & (limits.room(state) > 0) & matrix[workers.kind[worker]][jobs.audience]
         fit = where(is_fit & ~jobs.is_out)
         if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
-            begun = fit[jobs.left[fit] < jobs.size[fit]]  # these have lengths to go by, and are known to work
+            begun = fit[jobs.sound_rollout[fit] >= 0]  # these have lengths to go by, and are known to work
             _grant(state, state.random.choice(begun if len(begun) else fit), worker, now)
 
 
@@ -123,15 +124,18 @@ def _learn(state: State, rows: Array, now: float) -> None:
     workers.trials[quick] = np.maximum(workers.trials[quick], 0) + 1
     slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
     _rest(state, rows[~is_quick], now)
-    retries.excuse_workers(state, draws.worker[rows[has_run & ~has_worked]])
+    retries.excuse_workers(state, rows[has_run & ~has_worked])
 
 
 def _rest(state: State, rows: Array, now: float) -> None:
     """These trials went badly, so the next ones wait twice as long."""
     jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
     most_s = np.minimum(retries.longest_wait_s(state, job), MAX_WAIT_S)
+    worker = worker[is_own := ~jobs.is_out[job]]  # an outage says nothing of it
     workers.trials[worker] = np.minimum(workers.trials[worker], 0) - 1
     wait_s = FIRST_WAIT_S * 2.0 ** np.minimum(-workers.trials[worker], 16)
-    workers.trial_at[worker] = now + np.minimum(np.maximum(wait_s, state.draws.age[rows]), most_s)
+    workers.trial_at[worker] = now + np.minimum(
+        np.maximum(wait_s, state.draws.age[rows[is_own]]), most_s[is_own]
+    )
     wait_s = (now - jobs.troubled_since[job]).clip(FIRST_WAIT_S, most_s)
     jobs.rests_until[job[jobs.is_out[job]]] = now + wait_s[jobs.is_out[job]]

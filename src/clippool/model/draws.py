@@ -9,6 +9,9 @@ changes as it is copied, and replicas may pass rows to each other whatever they 
 A rollout is *complete* once one of its draws is SCORED and every earlier one is DENIED, LOST or void.
 That draw counts, and the LOST ones before it are the rollout's lost draws.
 
+In a `seeded` job, a stand-in's row has `WAIVES` as its `suspect`, and its rollout then has no lost draws. If
+the job proves not to be seeded, each such rollout gets a *withdrawal*: a DENIED row that undoes that.
+
 A rollout that its team reports is one *sent row*. It is SCORED, or DENIED if it only lists the draws that
 were lost so far. Its `draw` is its attempt, its `epoch` and `session` hold its stamp, and its trace lists its
 lost draws. Of a rollout's sent scores, those that are not OUTDATED come first, then the lowest attempt, then
@@ -26,11 +29,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.causes import Cause
 from clippool.model.provenance import Provenance
 from clippool.model.spec import key_of
 from clippool.model.text_spans import gather_text
 
 DRAWS_FORMAT = 14
+WAIVES, WITHDRAWN = 1, int(Cause.UNACCOUNTED)  # the second is a withdrawal's `cause`
 
 
 class Stage(IntEnum):
@@ -193,6 +198,11 @@ def are_sent(rows: DrawRows) -> NDArray[np.bool_]:
 def stamps_of_sent(rows: DrawRows) -> NDArray[np.uint64]:
     stamps: NDArray[np.uint64] = rows["session"].astype(np.uint64) << np.uint64(32) | rows["epoch"]
     return stamps
+
+
+def are_withdrawals(rows: DrawRows) -> NDArray[np.bool_]:
+    found: NDArray[np.bool_] = (rows["stage"] == int(Stage.DENIED)) & (rows["cause"] == WITHDRAWN)
+    return found
 
 
 def draw_keys(rows: DrawRows) -> NDArray[np.uint64]:

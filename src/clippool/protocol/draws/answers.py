@@ -12,7 +12,7 @@ from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldD
 from clippool.protocol.reports.draws.table import FIRST
 from clippool.protocol.reports.singles import by_rollout
 
-SAMPLED_SCORES = 128  # of one job
+SAMPLED_SCORES, SAMPLED_SCORES_WITH_GOAL = 128, 32_768  # of one job
 MAX_EPOCH = 2**32 - 1
 KEYS = range(2**64)
 
@@ -49,7 +49,8 @@ def _held(job: JobReplica, held: HeldDraws) -> HeldDraws:
         first_scores = draws.first_scores()
         held.first_scored, held.others = to_bitmap(first_scores), draws.others(first_scores)
         numbers = first_scores.nonzero()[0]
-        numbers = numbers[:: max(-(-len(numbers) // SAMPLED_SCORES), 1)]
+        most = SAMPLED_SCORES_WITH_GOAL if job.spec.stop else SAMPLED_SCORES
+        numbers = numbers[:: max(-(-len(numbers) // most), 1)]
         held.ages = draws.ages()
         held.sample = draws.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
     else:
