@@ -17,7 +17,7 @@ from clippool.simulate.lab.presets import (
     summarize_stretch,
 )
 from clippool.simulate.run import pointing_at
-from clippool.simulate.worker import Function
+from clippool.wire.work import Form
 
 
 @pytest.fixture
@@ -38,7 +38,7 @@ def with_times(run, *times_s):
 
 
 @pytest.mark.integration
-@pytest.mark.parametrize(("world", "function"), list(zip(AGENTS_WORLDS, get_args(Function), strict=True)))
+@pytest.mark.parametrize(("world", "function"), list(zip(AGENTS_WORLDS, get_args(Form), strict=True)))
 def test_a_small_fleet_finishes_through_preemption_and_says_what_it_lost(run, world, function):
     size = {"jobs": 3, "shards": 20, "rollouts": 3, "workers": 4, "slots": 4, "rollout_s": 0.2}
     summary = summarize(*run(agents(world, function, **size, in_waves=0, crashed=0, seed=1)))

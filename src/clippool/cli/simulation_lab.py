@@ -150,13 +150,13 @@ def agents(
     """Unrepeatable rollouts on a fleet with slow, preempted and crashing workers. Checks truth and cost."""
     from clippool.simulate.lab import presets
     from clippool.simulate.lab.figures import summarize
-    from clippool.simulate.worker import Function
+    from clippool.wire.work import Form
 
     given: dict[str, Any] = {"jobs": jobs, "shards": shards, "rollouts": rollouts, "workers": workers}
     given |= {"slots": slots, "rollout_s": rollout_s, "seed": shared.or_fresh(seed), "slow": slow}
     given |= {"preempted": preempted, "in_waves": in_waves, "crashed": crashed, "broken": broken}
     given["failures_crash"] = failures_crash
-    forms, worlds, summaries = function or get_args(Function), world or presets.AGENTS_WORLDS, []
+    forms, worlds, summaries = function or get_args(Form), world or presets.AGENTS_WORLDS, []
     labs = [
         presets.agents(each, form, **given) for form in dict.fromkeys(forms) for each in dict.fromkeys(worlds)
     ]

@@ -8,7 +8,7 @@ from typing import Literal, get_args
 from clippool.model.errors import Invalid
 from clippool.model.spec import Redundancy
 from clippool.simulate.lab.tasks import WORLDS
-from clippool.simulate.worker import Function
+from clippool.wire.work import Form
 
 # Who runs the rollouts: clippool's workers, or the teams' own sandboxes, which report by SDK or over HTTP.
 Senders = Literal["workers", "sdk", "http"]
@@ -62,7 +62,7 @@ class Lab:
     senders: Senders = "workers"
     batch: Batch | None = None  # in place of the jobs and the fleet that `scale` gives
     world: str = "mixed"
-    function: Function = "rollout"
+    function: Form = "rollout"
     redundancy: str = "hedge"
     is_seeded: bool = False  # scores follow the rollouts' seeds, and the jobs say so
     hold_s: float = 600
@@ -78,7 +78,7 @@ class Lab:
     def __post_init__(self) -> None:
         _check_choice("senders", self.senders, get_args(Senders))
         _check_choice("world", self.world, WORLDS)
-        _check_choice("function", self.function, get_args(Function))
+        _check_choice("function", self.function, get_args(Form))
         Redundancy.parse(self.redundancy)
         if not MIN_SCALE <= self.scale <= MAX_SCALE:
             raise Invalid(f"scale must be from {MIN_SCALE} to {MAX_SCALE}, not {self.scale}")

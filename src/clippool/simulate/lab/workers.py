@@ -31,6 +31,7 @@ class LoggedRollouts:
     def __init__(self, lab: Lab, machine: Machine, life: int, start: float, log: BinaryIO) -> None:
         self._lab, self._machine, self._life, self._start, self._log = lab, machine, life, start, log
         self._running: dict[int, tuple[Any, ...]] = {}  # by id: fields up to `starts_at`, and if it crashes
+        self._lists: dict[int, tuple[float, list[tuple[tuple[Any, ...], int]]]] = {}
 
     def begin(self, brief: Brief, grant: Grant, at: float) -> tuple[float | None, float]:
         lab, machine, (shard, index) = self._lab, self._machine, divmod(grant.rollout, brief.per_shard)
@@ -46,16 +47,26 @@ class LoggedRollouts:
         return None if crashes else score, at + length * lab.rollout_s * machine.slowness
 
     def end(self, brief: Brief, grant: Grant, at: float) -> str:
-        self._write(grant, at, INTERRUPTED if self._running[grant.id][-1] else SCORED)
+        self._write(brief, grant, at, INTERRUPTED if self._running[grant.id][-1] else SCORED)
         return f"s3://transcripts/{brief.id}/{grant.rollout}/{grant.draw}"
 
     def stop(self, brief: Brief, grant: Grant, at: float) -> None:
         has_died = at - self._start >= self._machine.lives[self._life].dies_at
-        self._write(grant, at, INTERRUPTED if has_died else STOPPED)
+        self._write(brief, grant, at, INTERRUPTED if has_died else STOPPED)
 
-    def _write(self, grant: Grant, at: float, fate: int) -> None:
+    def _write(self, brief: Brief, grant: Grant, at: float, fate: int) -> None:
         *draw, started_at, _ = self._running.pop(grant.id)
-        self._log.write(pack_draw(*draw, started_at - self._start, at - self._start, at - started_at, fate))
+        fields = *draw, started_at - self._start, at - self._start
+        if self._lab.function != "list":
+            self._log.write(pack_draw(*fields, at - started_at, fate))
+            return
+        # A list tells of its scores at its end, and each has the length of the whole call.
+        called_at, call = self._lists.setdefault(grant.id, (started_at, []))
+        call.append((fields, fate))
+        if fate != SCORED or len(call) == brief.per_shard:
+            del self._lists[grant.id]
+            for fields, own_fate in call:
+                self._log.write(pack_draw(*fields, (at - called_at) * (fate == SCORED), own_fate))
 
 
 async def run_workers(parent: Connection, lab: Lab, share: slice, file: Path) -> Strain:
