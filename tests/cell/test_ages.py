@@ -62,7 +62,11 @@ def test_draws_do_not_age_while_their_task_has_no_leader(is_replaced, keeps_name
             uplink.info = replace(uplink.info, name=f"w{number}", run_id="next")
     fleet.finish()
     assert losses_of(job).keys() == {"preempted"}  # the grants in spare seats are listed too, with no age
-    assert len(ages_of(job)) == 8 and all(2.9 < age_s < 4.2 for age_s in ages_of(job))
+    begun, rows = fleet.begun(job), having_run(job)
+    ran_s = [fleet.began_at + 14.2 - begun[row.rollout, row.draw][0].started_at for row in rows]
+    assert len(rows) == 8 and all(
+        0 <= own_s - row.seconds < 1.1 for own_s, row in zip(ran_s, rows, strict=True)
+    )
 
 
 def test_a_new_leader_does_not_add_a_slots_wait_to_its_next_draw():

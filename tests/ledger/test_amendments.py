@@ -38,7 +38,9 @@ class SlowStore(MemoryStore):
 
 
 def adding(name):
-    return lambda before: before.labelled((before.labels or {}) | {name: "yes"}, 1)
+    return lambda before: before.merged(
+        Amendment(labels=(before.labels or {}) | {name: "yes"}, labels_ms=before.labels_ms + 1)
+    )
 
 
 def test_many_at_once_share_transactions_and_each_has_a_number_of_its_own():
@@ -95,13 +97,12 @@ def test_a_change_of_large_labels_stores_only_itself_and_the_job_is_found_by_all
     (known := Amendments()).take((1, 7), after.merged(Amendment(teams=["red"], teams_ms=2)))
     assert known.labels_of((1, 7), LARGE) == labels
     assert known.relabelled_with(label) == [7] * ("new" in label)  # the index of specs has the others
-    known.take((1, 7), after.labelled({"new": "2"}, 2))
+    known.take((1, 7), after.labelled({"new": "2"}, 2, LARGE))
     assert known.labels_of((1, 7), LARGE) == {"new": "2"} and not known.relabelled_with(label)
 
 
-@pytest.mark.parametrize("with_digests", [False, True])
-def test_a_label_named_like_the_digest_of_another_is_its_own(with_digests):
+def test_a_label_named_like_the_digest_of_another_is_its_own():
     [digest] = Amendment().labelled({}, 1, {"a": "1"}).removed_labels
     choices = [{}, {"a": "1"}, {digest: "2"}, {"a": "1", digest: "2"}, {"a": "3", digest: "4"}]
     for base, labels in product(choices, repeat=2):
-        assert Amendment().labelled(labels, 1, base, with_digests=with_digests).labels_over(base) == labels
+        assert Amendment().labelled(labels, 1, base).labels_over(base) == labels

@@ -213,11 +213,6 @@ def test_a_pair_that_dies_before_it_is_settled_is_replaced_or_dropped_once_it_is
     assert step_of(Placement(slots, FIVE[:3]), FIVE[0], dead, given_up=dead).reducers == FIVE[:3]
 
 
-def test_slots_change_one_at_a_time_while_an_earlier_release_runs():
-    for holders, target, name in (FIVE[:3], FIVE, FIVE[3]), (FIVE, FIVE[:3], FIVE[0]):
-        assert len(step_of(Placement(tuple(map(Slot, holders)), target), name, in_pairs=False).slots) == 4
-
-
 def test_a_partition_goes_on_if_two_of_three_are_given_up_just_after_a_drop():
     three = settle(step_of(Placement(tuple(map(Slot, FIVE)), FIVE[:3]), FIVE[0]), FIVE[2])
     moving, dead = Placement(three.slots, FIVE[2:]), FIVE[:2]

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from clippool.model.spec import key_of
 from tests.reducer.staging import links_of, report, restart, run, submit, until
@@ -125,18 +124,5 @@ def test_a_node_that_was_only_cut_off_lifts_its_fence_and_is_needed_again():
         world.cuts.clear()
         await fenced(world, "n2")
         assert not votes(world, "n0")
-
-    run(scenario, replace_after_s=FENCE_AFTER_S)
-
-
-def test_nobody_is_fenced_while_a_node_may_run_an_earlier_release():
-    async def scenario(world):
-        world.shut_down(world.machines["n2"])
-        runs = world.map.runs | {"n2/0": replace(world.map.run_of("n2/0"), format=7)}
-        world.change_map(
-            lambda latest: replace(latest, version=latest.version + 1, known_format=7, runs=runs)
-        )
-        await asyncio.sleep(4 * FENCE_AFTER_S)
-        assert not world.map.run_of("n2/0").is_fenced
 
     run(scenario, replace_after_s=FENCE_AFTER_S)

@@ -141,11 +141,9 @@ def test_a_jobs_reports_name_no_worker_of_the_job_before():
     run(scenario)
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_the_ledger_gets_no_key_of_a_submitted_label_that_is_removed(is_upgraded, monkeypatch):
+def test_the_ledger_gets_no_key_of_a_submitted_label_that_is_removed():
     async def scenario(world):
         await submit(world, "job", labels={"own-key": "own-value", "kept": "1"})
-        monkeypatch.setattr(amending, "REMOVAL_DIGESTS_FORMAT", world.map.known_format + (not is_upgraded))
 
         async def relabel(reducer):
             body, caller = b'{"labels": {"own-key": null}}', Caller(frozenset(["admin", "submit"]))
@@ -155,6 +153,6 @@ def test_the_ledger_gets_no_key_of_a_submitted_label_that_is_removed(is_upgraded
 
         answer, stored = await world.call(relabel, "n0/0")
         assert answer == {"labels": {"kept": "1"}}
-        assert stored and ("own-key" in repr(stored)) != is_upgraded
+        assert stored and "own-key" not in repr(stored)
 
     run(scenario)

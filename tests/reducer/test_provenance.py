@@ -5,7 +5,6 @@ import math
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
@@ -29,7 +28,6 @@ from clippool.protocol.job.outcome import pool_reports
 from clippool.protocol.messages import encode
 from clippool.protocol.reports import names, values
 from clippool.protocol.reports.values import Reports
-from clippool.reducer import ingest
 from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_blobs import spy_on
 from tests.seeded import fakes
@@ -134,25 +132,6 @@ def test_a_worker_is_one_worker_to_the_estimator_whatever_its_reports_provenance
     run(scenario)
 
 
-def test_while_an_upgrade_is_held_open_a_report_with_a_lost_draw_is_saved_as_a_rerun(monkeypatch):
-    async def scenario(world):
-        await submit(world, "job", shards=3)
-        frames = spy_on(monkeypatch, fakes.Network, "send")
-        for shard, source in enumerate([Provenance("w", lost=()), drawn("w", 1), Provenance("w", ("x",))]):
-            assert await send(world, source, shard) == []
-        assert await sources_in(world, "job") == dict.fromkeys(range(3), "w")
-        closed = await world.call(lambda reducer: reducer.jobs.find("job"))
-        counted = await world.call(lambda reducer: reducer.jobs.counted(closed))
-        assert pool_reports(closed.spec, counted, closed.failed).redrawn == {"retried": 40}
-        assert not any(b"preempted" in one for one in frames)
-
-    def set_held_map(self, latest, set_map=ingest.Ingest.set_map):
-        set_map(self, replace(latest, known_format=7))
-
-    monkeypatch.setattr(ingest.Ingest, "set_map", set_held_map)
-    run(scenario)
-
-
 def test_a_later_attempt_that_the_scheduler_of_0_9_counted_is_a_rerun():
     sources = ["w", "w", Provenance("w", lost=())]
     rows = (packed().pack(source_key(one), at, at, 0, 0, 0, 0.5, 1, 20) for at, one in enumerate(sources))
@@ -164,20 +143,6 @@ def test_a_later_attempt_that_the_scheduler_of_0_9_counted_is_a_rerun():
 def test_a_result_keeps_its_reruns_on_its_way_through_a_node_of_0_9(result, failed):
     body = b'{"id":"untracked_draws","result":%b}' % result
     assert values.Closed(body, b"", b"", 0, 0, 0, format=7).failed == failed
-
-
-def test_until_every_node_can_read_it_none_is_sent_and_a_lost_draw_waits(monkeypatch):
-    async def scenario(world):
-        await submit(world, "job", shards=5)
-        frames = spy_on(monkeypatch, fakes.Network, "send")
-        assert await send(world, Provenance("w", token="a-token", lost=(), seconds=b"1234"), 0) == []
-        for source in drawn("w", 1), Provenance("w", others=("x",)), Provenance("w", lost=(RETRIED,)):
-            assert await send(world, source, 1) == ["unavailable"]
-        assert await sources_in(world, "job") == {0: "w"}
-        assert frames and not any(b"a-token" in one or b"preempted" in one for one in frames)
-
-    monkeypatch.setattr(ingest, "PROVENANCE_FORMAT", math.inf)
-    run(scenario)
 
 
 @pytest.mark.slow

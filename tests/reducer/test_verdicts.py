@@ -6,7 +6,6 @@ import math
 import msgspec
 import pytest
 
-from clippool.dispatch import verdicts
 from clippool.dispatch.credentials import Credentials
 from clippool.ledger.store import Txn
 from clippool.model.errors import ClippoolError, Forbidden, Unavailable
@@ -309,20 +308,6 @@ def test_a_tokens_worker_is_stored_though_its_first_call_waited_for_the_ledger()
         renamed = await world.call(lambda reducer: Credentials(reducer).admit("box", None, "w-again"), "n1/0")
         assert isinstance(renamed, Forbidden)
 
-    run(scenario)
-
-
-def test_until_every_node_is_upgraded_a_local_conviction_holds_for_all(monkeypatch):
-    async def find(reducer):
-        verdicts.Verdicts(reducer).find(
-            ("w", "@red"), Verdict(worker="w", kind="convicted", reason="", team="@red")
-        )
-        return reducer.replica.rulings.verdicts
-
-    async def scenario(world):
-        assert [(one.worker, one.team) for one in await world.call(find, "n0/0")] == [("w", None)]
-
-    monkeypatch.setattr(verdicts, "LOCAL_VERDICTS_FORMAT", math.inf)
     run(scenario)
 
 

@@ -30,7 +30,6 @@ from clippool.record.jobs import tallies_of
 from clippool.record.tally import added
 from clippool.reducer.process import Reducer
 
-RECORD_FORMAT = 8  # an earlier release keeps no record, and its looks would know of no doubt
 MIN_GATHER_S, GATHER_S_PER_REDUCER = 0.2, 0.05  # so that keepers get few messages
 TURN_S, MAX_REST_S = 0.001, 0.5
 TALLY_SHARE = 0.015  # of the reducer's time, at most. Jobs that then find the queue full are left out
@@ -93,12 +92,7 @@ class Record:
             return
         partition_map, held = self._reducer.maps.current, self._reducer.state.unarchived.get(key)
         first = next(filter(self._peers.is_live, partition_map.placement_of(key).reducers), None)
-        if (
-            first == self._peers.name
-            and held
-            and held.reports
-            and partition_map.known_format >= RECORD_FORMAT
-        ):
+        if first == self._peers.name and held and held.reports:
             self._closed.append((value, replace(held.reports, uris=b"")))
             self._queued_bytes += _size_bytes(value, held.reports)
             self._reducer.tasks.once("tallying", self._tally_all)

@@ -11,10 +11,6 @@ from msgspec.structs import replace
 from clippool.model import limits
 from clippool.model.errors import Invalid
 
-AMENDMENTS_FORMAT = 8  # an earlier release would ignore them
-HELD_SHARES_FORMAT = 11  # an earlier release would drop `Amendment.held`
-LABEL_CHANGES_FORMAT = 12  # an earlier release would drop `Amendment.label_changes`
-REMOVAL_DIGESTS_FORMAT = 13  # an earlier release would show a label that was removed by its digest
 MAX_LABELS_BYTES = 4096  # of a job whose labels have changed, since every reducer keeps those in memory
 
 
@@ -91,7 +87,7 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     nonces: tuple[int, ...] = ()  # of the latest calls that changed it
     # In place of `labels`: those that differ from the spec's, with None for a removed one. The spec's own may
     # be large, and a deletion could not erase them from the ledger's files. So a removed one goes by the
-    # digest of its key, from `REMOVAL_DIGESTS_FORMAT`.
+    # digest of its key, from release 0.15 on.
     label_changes: dict[str, str | None] | None = None
 
     def labels_over(self, in_spec: dict[str, str] | None) -> dict[str, str] | None:
@@ -127,21 +123,12 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
         """With a backup's changes. While its shares are off, so are later ones."""
         return self.merged(saved).holding() if self.held else self.merged(saved)
 
-    def labelled(
-        self,
-        labels: dict[str, str],
-        now_ms: int,
-        base: dict[str, str] | None = None,
-        *,
-        with_digests: bool = True,
-    ) -> "Amendment":
-        """With `base`, which is the spec's labels, it keeps only the differences from those."""
+    def labelled(self, labels: dict[str, str], now_ms: int, base: dict[str, str]) -> "Amendment":
+        """It keeps only the differences from `base`, which is the spec's labels."""
         at_ms = max(now_ms, self.labels_ms + 1)
-        if base is None:
-            return self.merged(Amendment(labels=labels, labels_ms=at_ms))
         changes = dict[str, str | None]()
         for key in (every := base | labels):
-            if with_digests and key not in labels and (digest := _digest_of(key)) not in every:
+            if key not in labels and (digest := _digest_of(key)) not in every:
                 changes[digest] = None
             elif labels.get(key) != base.get(key):
                 changes[key] = labels.get(key)

@@ -26,7 +26,6 @@ from clippool.model.spec import key_of
 PREFIX = "job~"  # no other token has a tilde
 MAX_TOKEN_CHARS = 4096  # which proxies and HTTP servers take in a header
 MAX_TOKENS_PER_CALL = 1000
-ENDING_FORMAT = 11  # a replica of an earlier release would save what the others refuse
 ID_BYTES, _MAKER_BYTES, _SIGNATURE_BYTES = 6, 9, 24
 
 
@@ -71,13 +70,14 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return f"this token can report only shards {shorten(str(self.shards), 80)} of job {self.job}"
 
 
-def new_id(generation: int | None) -> str:
-    """With None, as before `ENDING_FORMAT`, no redo ends the token."""
-    return secrets.token_hex(ID_BYTES) + ("" if generation is None else f".{generation}")
+def new_id(generation: int) -> str:
+    return f"{secrets.token_hex(ID_BYTES)}.{generation}"
 
 
 def why_ended(token_id: str, worker: str, redone: Mapping[int, int]) -> str:
     """Empty unless a redo has ended the token. `redone` has the generation that each worker's redo began.
+
+    A token from before release 0.13 names no generation, and no redo ends it.
 
     >>> [bool(why_ended(new_id(generation), "w", {key_of("w"): 2})) for generation in range(4)]
     [True, True, False, False]

@@ -12,7 +12,6 @@ from collections.abc import Container, Iterable
 from clippool.model.fleet import Subject
 from clippool.model.tokens import may_report, teams_in
 
-LOCAL_VERDICTS_FORMAT = 11
 _BEFORE_OWNER = "@"  # no token's name has it
 
 

@@ -9,7 +9,7 @@ import logging
 from clippool.model.cluster import Tuning
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.placement.partitions import PartitionMap, Placement, Run
-from clippool.protocol.placement.recovery import FENCE_FORMAT, DiskHistory, fence_after_s, fences_in
+from clippool.protocol.placement.recovery import DiskHistory, fence_after_s, fences_in
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.maps import Maps
@@ -80,7 +80,7 @@ class Absences:
             and name not in (*latest.given_up, *peers.links.broken, *peers.links.doubtful)
             and all(self._hears_quorum(one) for one in latest.placements if name in one.reducers)
         ]
-        if not absent or latest.known_format < FENCE_FORMAT:
+        if not absent:
             return None
         logger.info("fencing %s, so that no restart waits for it", ", ".join(absent))
         silent_s = min(min(peers.silent_for_s(name), self._now() - self._seen[name][1]) for name in absent)

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.msgpack import encode
 
 from clippool.ledger.amendments import BARRIER_FORMAT, amend, bar_earlier_releases, follow
-from clippool.model.amendments import AMENDMENTS_FORMAT, Amendment, JobPlace
+from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.model.presence import PRESENT, Presence
@@ -68,11 +68,10 @@ class Amender:
 
     async def _follow(self) -> None:
         deletions, asked_at = self._deletions, self._now()
-        if self._maps.current.known_format >= AMENDMENTS_FORMAT or not self._maps.current.version:
-            deletions.number, news, is_barred = await follow(self._store, deletions.number)
-            self._has_barred &= is_barred
-            for job, amendment in news.items():
-                deletions.take(job, amendment)
+        deletions.number, news, is_barred = await follow(self._store, deletions.number)
+        self._has_barred &= is_barred
+        for job, amendment in news.items():
+            deletions.take(job, amendment)
         deletions.followed_at = max(deletions.followed_at, asked_at)
         if deletions.number and not self._has_barred:
             self._tasks.once("barring earlier releases", self._bar_earlier_releases)

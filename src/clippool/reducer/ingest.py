@@ -12,13 +12,10 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby, islice
 
-import numpy as np
-
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.presence import Presence
-from clippool.model.provenance import PROVENANCE_FORMAT, Source, affects_result, extra_bytes
+from clippool.model.provenance import Source, extra_bytes
 from clippool.model.report import Receipt, Refusal, packed
-from clippool.model.rows import report_dtype
 from clippool.protocol.consensus.fences import SendingClock
 from clippool.protocol.ingest.batch import VOTES, Batch, Routes
 from clippool.protocol.ingest.ended_tokens import take_uris
@@ -43,7 +40,6 @@ WINDOW_BYTES = 2**22  # in flight at once, so that a replica's turn of the loop 
 MAX_ROUND_S = 0.07  # plus one round, this must stay under `closing.DRAIN_QUIET_S`
 BUSY_LAG_S = 0.005
 RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
-NEEDS_UPGRADE = "a report with lost draws or other workers needs every node to be upgraded"
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +99,7 @@ class Ingest:
         self.reporters, self._linger, self._relays = Reporters(), Linger(), Relays(peers)
         self._map: PartitionMap | None = None
         self._routes: Routes | None = None
-        self._are_routes_stale = self.takes_provenance = self._all_see_reruns = False
+        self._are_routes_stale = False
         self._gathered: dict[Lane, Gathered] = {}
         self._forwarded: dict[Lane, Gathered] = {}
         self._batches: dict[Batch, Gathered] = {}
@@ -125,10 +121,7 @@ class Ingest:
 
     def set_map(self, partition_map: PartitionMap) -> None:
         self._routes = routes = Routes(partition_map, health=self._peers)
-        self._map, self.takes_provenance = partition_map, partition_map.known_format >= PROVENANCE_FORMAT
-        holders = {name for placement in partition_map.placements for name in placement.reducers}
-        runs = filter(None, map(partition_map.runs.get, holders.difference(partition_map.given_up)))
-        self._all_see_reruns = all(run.format >= PROVENANCE_FORMAT for run in runs)
+        self._map = partition_map
         self._relays.set_map(partition_map)
         self._linger.round_s = round_s(routes.reducer_count)
 
@@ -151,23 +144,8 @@ class Ingest:
 
         `team` is the `team_key` of the caller's team. A call with several parts checks for room once, and
         then says `has_room`, so that it is refused whole or not at all. One that has waited has a `stamp`.
-
-        Until an upgrade from 0.9 has ended, reports go under their worker's name. If that would hide a lost
-        draw or a worker, they go as reruns, so that the interval allows for all of their rollouts. A node of
-        0.9 would ignore that too, so while one runs they are `unavailable`, and their sender keeps them.
         """
-        extra = 0
-        if not isinstance(worker, str):
-            if self.takes_provenance:
-                extra = extra_bytes(worker)
-            elif not affects_result(worker):
-                worker = worker.worker
-            elif self._all_see_reruns:
-                worker, rows = worker.worker, _as_reruns(rows, len(metrics) or 1)
-            else:
-                count = len(rows) // packed(len(metrics) or 1).size
-                done([Refusal(index, "unavailable", NEEDS_UPGRADE) for index in range(count)], [])
-                return
+        extra = extra_bytes(worker)
         if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
             if not has_room:
                 self.check_room()
@@ -535,12 +513,6 @@ class Ingest:
                     self.on_past_limits(frame, past, refused, conflicting, callbacks[number])
                     continue
             callbacks[number](refused, conflicting)
-
-
-def _as_reruns(packed_rows: bytes, metrics: int) -> bytes:
-    rows = np.frombuffer(bytearray(packed_rows), report_dtype(metrics))
-    rows["attempt"] = rows["attempt"].clip(min=1)
-    return rows.tobytes()
 
 
 def _acknowledge(reply: Reply, refused: list[Refusal], conflicting: list[int]) -> None:

@@ -30,7 +30,6 @@ from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.repair import FetchSlice, seal, unseal
 from clippool.storage.segment import Slice
 
-PAGED_FORMAT = 9  # an earlier release would answer each page with all of the job
 PAGE_SLICES = 48  # of rows, if each cell has one. Each page takes a pass over every replica's chain
 PAST_ALL_CELLS = 2**32 - 1
 
@@ -127,8 +126,6 @@ class LateReads:
 
     def _pages(self, closed: Closed) -> list[tuple[int, int]]:
         """A large job's cells. Each page comes from a quorum by itself, so only the reader holds all."""
-        if self._quorum.maps.current.known_format < PAGED_FORMAT:
-            return []
         row_bytes = row_dtype(len(closed.spec.metric_names) or 1).itemsize
         step = max(PAGE_SLICES * values.SLICE_BYTES // row_bytes, 1)
         starts = range(0, Layout.of(closed.spec).cells, step)

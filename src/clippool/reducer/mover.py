@@ -8,7 +8,6 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.placement.balance import Target
 from clippool.protocol.placement.layout import (
-    PAIRS_FORMAT,
     next_step,
     plan,
     reducers_of,
@@ -75,7 +74,6 @@ class Mover:
             lambda name: self._peers.is_able(name, partition),
             partition_map.given_up,
             partition_map.zones,
-            partition_map.known_format >= PAIRS_FORMAT,
         )
 
     async def move(self) -> None:

@@ -35,7 +35,6 @@ from clippool.reducer.links import Links
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
-HALVED_BEATS_FORMAT = 9  # an earlier release expects its siblings' heartbeats at every tick
 MAX_BEATS_PER_SLOW_TICK = 48  # to reducers that are not siblings, unless the heartbeat has changed
 HEARD_WITHIN_S = 8  # of this process's start, if a peer runs at all
 RETURNS_WITHIN_S = 20  # a peer that has run since then, and has crashed
@@ -347,9 +346,9 @@ class Peers:
                 now - self._watched_since[reducer] > 2 * SLOW_TICK_S
                 or self._versions.get(reducer) == self.version
             )
-            heartbeat, silent_since = self.heartbeats[reducer], self._heard_at[reducer]
-            if heartbeat.format >= HALVED_BEATS_FORMAT:  # it owed nothing in the tick after a heartbeat
-                silent_since = max(silent_since, self._beat_at[reducer] + TICK_S)
+            heartbeat = self.heartbeats[reducer]
+            # It owed nothing in the tick after a heartbeat.
+            silent_since = max(self._heard_at[reducer], self._beat_at[reducer] + TICK_S)
             timeout_s = FAILURE_TIMEOUT_S if is_watched else 3 * self._turns * SLOW_TICK_S
             if now - silent_since > timeout_s + 2 * heartbeat.lag_s + lag_s:
                 self._heard.remove(reducer)

@@ -49,7 +49,7 @@ from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.pacer import BUSY_SHARE, takers_of
 from clippool.reducer.past_limits import PastLimits
-from clippool.reducer.peers import HALVED_BEATS_FORMAT, HEARD_WITHIN_S, Peers
+from clippool.reducer.peers import HEARD_WITHIN_S, Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.quotas import QuotaKeeper
@@ -61,7 +61,6 @@ from clippool.reducer.tasks import Tasks, sweep
 from clippool.reducer.thinning import Thinning
 
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
-SLOWNESS_FORMAT = 8  # an earlier release would not pass over a slow reducer, and all must agree
 UPKEEP_S = 10 * SLOW_TICK_S
 STOP_TO_UPGRADE = (
     "this release cannot run beside one before 0.16. Stop every node, install this release on each, "
@@ -301,7 +300,7 @@ class Reducer:
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         to_everyone = self._review_slowness(now) or is_slow
         is_due = self._ticks % 2 == 0 or lag_s > TICK_S / 2  # a late tick may be the only one for long
-        if to_everyone or is_due or self.peers.known_format < HALVED_BEATS_FORMAT:
+        if to_everyone or is_due:
             self._beat(lag_s, to_everyone=to_everyone)
         else:
             self.peers.time_out(lag_s, everyone=False)
@@ -330,12 +329,11 @@ class Reducer:
         """Returns whether every reducer should hear of a change."""
         peers, slowness = self.peers, self._slowness
         before = slowness.is_slow, slowness.stays_slow
-        if peers.known_format >= SLOWNESS_FORMAT:
-            heard = (one for one in peers.siblings if one in peers.heartbeats)
-            others = [one for one in heard if node_of(one) != node_of(self.name)]  # which share no fault
-            # After a stall its peers have taken it for dead. They are not live then, and may all seem lost.
-            others = list(filterfalse(peers.is_lost, others)) or others
-            slowness.review(self.meter.lag_s, map(peers.lag_s, others), self.ports.clock.busy_s(), now)
+        heard = (one for one in peers.siblings if one in peers.heartbeats)
+        others = [one for one in heard if node_of(one) != node_of(self.name)]  # which share no fault
+        # After a stall its peers have taken it for dead. They are not live then, and may all seem lost.
+        others = list(filterfalse(peers.is_lost, others)) or others
+        slowness.review(self.meter.lag_s, map(peers.lag_s, others), self.ports.clock.busy_s(), now)
         if slowness.stays_slow > before[1]:
             logger.warning("this reducer is far slower than its peers, which now work around it")
         return (slowness.is_slow, slowness.stays_slow) != before

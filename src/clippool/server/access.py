@@ -154,7 +154,5 @@ class Access:
                 raise Invalid(f'job {job_id} is shared with every team, so unshare "*" too')
             return before.shared_with(teams, in_spec, time.time_ns() // 10**6)
 
-        after = await amend(
-            self._store, place_of(job), once(change, request, self._peers.known_format), request.presence
-        )
+        after = await amend(self._store, place_of(job), once(change, request), request.presence)
         return Response(to_json(Shared(after.teams or [])))

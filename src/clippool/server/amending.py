@@ -3,10 +3,7 @@
 from contextlib import suppress
 
 from clippool.model.amendments import (
-    AMENDMENTS_FORMAT,
-    LABEL_CHANGES_FORMAT,
     MAX_LABELS_BYTES,
-    REMOVAL_DIGESTS_FORMAT,
     Amendment,
     Deadline,
     Deletion,
@@ -30,19 +27,12 @@ from clippool.server.nonces import once
 from clippool.server.routing import Request, Response, Route
 
 
-def check_upgraded(reducer: Reducer) -> None:
-    reducer.quorum.placement(0)  # raises until there is a map
-    if reducer.maps.current.known_format < AMENDMENTS_FORMAT:
-        raise Conflict("this call needs every node to be upgraded")
-
-
 def routes(reducer: Reducer) -> list[Route]:
     jobs, access = reducer.jobs, Access(reducer)
 
     async def owned(request: Request) -> Entry | Closed:
         job = await jobs.find(job_id := request.params["id"])
         request.caller.check_owns(job_id, owner_of(job))
-        check_upgraded(reducer)
         return job
 
     async def lengthen(request: Request) -> Response:
@@ -71,19 +61,14 @@ def routes(reducer: Reducer) -> list[Route]:
             check_labels(labels, old)
             if (size := len(to_json(labels))) > max(MAX_LABELS_BYTES, len(to_json(old))):
                 raise Invalid(f"labels: a change may bring them to {MAX_LABELS_BYTES:,} bytes, not {size:,}")
-            known_format, now_ms = reducer.peers.known_format, reducer.ports.clock.wall_ns() // 10**6
-            base = job.spec.labels if known_format >= LABEL_CHANGES_FORMAT else None
-            return before.labelled(labels, now_ms, base, with_digests=known_format >= REMOVAL_DIGESTS_FORMAT)
+            return before.labelled(labels, reducer.ports.clock.wall_ns() // 10**6, job.spec.labels or {})
 
-        after = await reducer.amender.amend(
-            place_of(job), once(change, request, reducer.peers.known_format), request.presence
-        )
+        after = await reducer.amender.amend(place_of(job), once(change, request), request.presence)
         return Response(to_json(Labels(after.labels_over(job.spec.labels) or {})))
 
     async def delete(request: Request) -> Response:
         job = await jobs.find_even_deleted(job_id := request.params["id"])
         request.caller.check_owns(job_id, owner_of(job))
-        check_upgraded(reducer)
         if not isinstance(job, Closed) and not isinstance(await jobs.look(key_of(job_id), "count"), Closed):
             raise Conflict(f"job {job_id} is still running; cancel it first")
         await reducer.amender.delete(place_of(job), request.presence)

@@ -15,7 +15,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import FailedAttempt, Noted
-from clippool.protocol.reports.late_failures import LATE_FAILURES_FORMAT, failure_row
+from clippool.protocol.reports.late_failures import failure_row
 from clippool.protocol.reports.reruns import have_failed
 from clippool.protocol.reports.values import Closed
 from clippool.reducer.jobs import owner_of
@@ -23,7 +23,6 @@ from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve
 from clippool.server.job_tokens import redone_workers
 from clippool.server.routing import Request, Response
-from clippool.server.wanted import LOOP_FORMAT
 
 
 async def fail(reducer: Reducer, request: Request) -> Response:
@@ -39,9 +38,7 @@ async def fail(reducer: Reducer, request: Request) -> Response:
         raise Forbidden(why_not_theirs(job_id))
     if job.spec.task and not one.dry_run:
         raise Forbidden(f"job {job_id} has a task, so only its scheduler records failures")
-    failure = Failure(one.shard, one.error, one.worker, one.attempt)
-    if reducer.maps.current.known_format >= LOOP_FORMAT:
-        failure = replace(failure, at_ms=reducer.peers.clock.ms())
+    failure = Failure(one.shard, one.error, one.worker, one.attempt, at_ms=reducer.peers.clock.ms())
     found = await jobs.record_failure(
         job_id, failure, one.generation, dry_run=one.dry_run, presence=request.presence
     )
@@ -78,8 +75,6 @@ async def _has_untold(reducer: Reducer, closed: Closed, shard: int) -> bool:
 
 async def _keep_late(reducer: Reducer, closed: Closed, shard: int) -> None:
     """Returns once a quorum has it."""
-    if reducer.maps.current.known_format < LATE_FAILURES_FORMAT:
-        return
     answer: asyncio.Future[list[Refusal]] = asyncio.get_running_loop().create_future()
     row, metrics = failure_row(closed.key, closed.spec, shard), closed.spec.metric_names
     reducer.ingest.check_room()

@@ -5,7 +5,7 @@ import time
 
 from clippool.model import grants
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Invalid, Unavailable
+from clippool.model.errors import Invalid
 from clippool.model.grants import Grant, JobTokens, TokenRequests
 from clippool.model.ranges import checked_triples
 from clippool.model.spec import key_of
@@ -15,7 +15,6 @@ from clippool.reducer.jobs import Jobs, owner_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
 
-JOB_TOKENS_FORMAT = 8  # an earlier release would answer 401, which ends a reporter
 MAX_TURN_S = 0.002
 
 
@@ -31,16 +30,13 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         caller.check_owns(job_id, owner_of(job := await reducer.jobs.find(job_id)))
         if job.spec.task:
             raise Invalid(f"job {job_id} has a task, so only workers that are dealt its shards can report")
-        if reducer.maps.current.known_format < JOB_TOKENS_FORMAT:
-            raise Unavailable("job tokens need every node to be upgraded", 10)
         key, maker = grants.signing_key(secret, caller.sha256), grants.fingerprint(caller.sha256)
         redone = await redone_workers(reducer.jobs, job_id)
-        can_end = reducer.maps.current.known_format >= grants.ENDING_FORMAT
         made, turn_ends_at = [], time.monotonic() + MAX_TURN_S
         for one in from_json(request.body, TokenRequests).tokens:
             checked_triples(one.shards, job.spec.shards, "shards")
             token_id, expires_ms = (
-                grants.new_id(redone.get(key_of(one.worker), 0) if can_end else None),
+                grants.new_id(redone.get(key_of(one.worker), 0)),
                 int((time.time() + one.ttl_s) * 1000),
             )
             made.append(grants.sign(key, Grant(token_id, maker, job_id, one.shards, one.worker, expires_ms)))

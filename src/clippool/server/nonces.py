@@ -10,17 +10,13 @@ from clippool.model.spec import key_of
 from clippool.model.tokens import NamedToken
 from clippool.server.routing import Request
 
-NONCES_FORMAT = 11
 KEPT_NONCES = 16
 
 Record = TypeVar("Record", Amendment, NamedToken)
 
 
-def once(
-    change: Callable[[Record], Record], request: Request, known_format: int
-) -> Callable[[Record], Record]:
-    is_marked = request.nonce and known_format >= NONCES_FORMAT
-    own = (key_of(ascii((request.nonce, request.body))) >> 16,) if is_marked else ()
+def once(change: Callable[[Record], Record], request: Request) -> Callable[[Record], Record]:
+    own = (key_of(ascii((request.nonce, request.body))) >> 16,) if request.nonce else ()
 
     def changed(before: Record) -> Record:
         if own and own[0] in before.nonces:

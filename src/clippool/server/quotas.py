@@ -10,12 +10,9 @@ from clippool.model.errors import NotFound
 from clippool.model.quotas import Quota, Quotas
 from clippool.model.tokens import NamedToken
 from clippool.reducer.process import Reducer
-from clippool.server.amending import check_upgraded
 from clippool.server.auth import COMPLETE_FOR_S
 from clippool.server.nonces import once
 from clippool.server.routing import Request, Response, Route
-
-DATED_QUOTAS_FORMAT = 11  # an earlier release would drop `quota_ms`
 
 
 def routes(reducer: Reducer) -> list[Route]:
@@ -26,20 +23,19 @@ def routes(reducer: Reducer) -> list[Route]:
 
     async def change(request: Request) -> Response:
         team, quota = request.params["team"], from_json(request.body, Quota)
-        check_upgraded(reducer)
+        reducer.quorum.placement(0)  # raises until there is a map
 
         def limited(token: NamedToken) -> NamedToken:
             if token.quota == (new := None if quota == Quota() else quota):
                 return token
             at_ms = max(reducer.ports.clock.wall_ns() // 10**6, token.quota_ms + 1)
-            is_dated = reducer.peers.known_format >= DATED_QUOTAS_FORMAT
-            return replace(token, quota=new, quota_ms=at_ms if is_dated else 0)
+            return replace(token, quota=new, quota_ms=at_ms)
 
         async def with_it(tokens: Tokens) -> Tokens:
             if team not in tokens:
                 raise NotFound(f"no token is named {team[:80]!r}")
             await request.presence.confirm()
-            return tokens | {team: once(limited, request, reducer.peers.known_format)(tokens[team])}
+            return tokens | {team: once(limited, request)(tokens[team])}
 
         await change_tokens(reducer.ports.store, with_it)
         await asyncio.sleep(COMPLETE_FOR_S)  # for the other nodes to read it

@@ -12,7 +12,6 @@ import msgspec
 
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Overloaded, Unavailable
-from clippool.model.older_causes import json_with_older_causes, json_with_older_standings
 from clippool.model.report import Refusal
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
@@ -40,7 +39,6 @@ from clippool.wire.stream import (
     encode,
 )
 
-CALL_OF_0_9 = 0x96  # the first byte of an array of 6 in msgpack. Later releases send more fields
 MAX_CALLS_PER_STREAM = 10_000
 IDLE_S = 2  # after this, with no call in flight, a stream may be closed to make room
 _CLEAR = with_length(encode(Clear()))
@@ -226,7 +224,7 @@ class Stream(Framed):
                     self._set_polled(True)
             elif isinstance(request, Call):
                 self._set_polled(False)
-                self._start_call(request.method, self._serve, request, frame[0] <= CALL_OF_0_9)
+                self._start_call(request.method, self._serve, request)
             elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
             elif not request.id and (reason := self._reducer.status.why_avoided()):
@@ -255,7 +253,7 @@ class Stream(Framed):
     def _saved(self, request_id: int, refused: list[Refusal], conflicting: list[int]) -> None:
         self.send_frame(encode(Saved(request_id, refused, conflicting)))
 
-    async def _serve(self, call: Call, is_of_0_9: bool) -> None:
+    async def _serve(self, call: Call) -> None:
         asked, presence = (
             (call.method, call.target, call.body),
             OnStream(self._socket, self._roll, call),
@@ -269,9 +267,6 @@ class Stream(Framed):
             is_first=call.is_first,
             address=self._address,
         )
-        if is_of_0_9 and isinstance(response.body, bytes):
-            older = json_with_older_standings if call.target == "/v1/workers" else json_with_older_causes
-            response = response._replace(body=older(response.body))
         self._answer(call.id, response)
 
     def _answer(self, request_id: int, response: Response) -> None:

@@ -54,8 +54,6 @@ MAX_EXPORTED_BYTES = 4 * 2**20  # an answer ends with the job that passes this
 RESTORED_AT_ONCE = 32  # or more, up to the next two limits, if they are small
 MAX_RESTORED_AT_ONCE, RESTORED_BYTES = 250, 2**19
 REST_PER_CPU_S = 2
-BROKEN_LATE_FORMAT = 11  # an earlier release does not know `ExportBroken`
-KEPT_OUT_FORMAT = 11  # an earlier release would ignore `Resume.kept_out`
 
 LostLate = dict[int, tuple[int, int]]  # by key: when the job closed, and its nonce
 LateTags = dict[int, tuple[int, ...]]  # by key: digests that replicas had of a job's late reports

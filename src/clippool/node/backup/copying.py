@@ -10,7 +10,7 @@ import random
 import time
 from array import array
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from functools import cached_property
 from itertools import filterfalse
@@ -24,15 +24,11 @@ from numpy.typing import NDArray
 from clippool.ledger.amendments import amend_all, amendments_in, read_after, read_held
 from clippool.ledger.partitions import read_map
 from clippool.model.amendments import (
-    HELD_SHARES_FORMAT,
-    LABEL_CHANGES_FORMAT,
-    REMOVAL_DIGESTS_FORMAT,
     Amendment,
     JobPlace,
 )
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.model.provenance import PROVENANCE_FORMAT, Provenance
 from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
@@ -42,11 +38,10 @@ from clippool.node.backup.backup_late import LateCopies
 from clippool.node.backup.reach import Reach, about_short, reach
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.placement.layout import reducers_of
-from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, majority
+from clippool.protocol.placement.partitions import OLDEST_PEER_FORMAT, PARTITIONS, PartitionMap, majority
 from clippool.protocol.reports.late import are_awaited
 from clippool.protocol.reports.values import NO_REPORTS, Closed
 from clippool.server.supervised import (
-    BROKEN_LATE_FORMAT,
     BrokenLate,
     Export,
     ExportBroken,
@@ -57,7 +52,7 @@ from clippool.server.supervised import (
     Outcome,
     Restore,
 )
-from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed, unpack_reports
+from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed
 from clippool.storage.index import Keys
 from clippool.storage.late_owed import Debt, debts_in, table_of
 
@@ -321,7 +316,7 @@ class _Backup:
         order = written.argsort()
         order = order[~np.isin(written.take(order), np.array(self._deleted, np.uint64))]
         ascending, silent = written.take(order), set[str]()
-        takes_broken = self._only is not None and partition_map.known_format >= BROKEN_LATE_FORMAT
+        takes_broken = self._only is not None
         for name in self._late.reducers() if len(ascending) else ():
             keys = self._late.wanted_from(name, ascending)
             with suppress(Unavailable):
@@ -517,13 +512,6 @@ async def load(
     If there is a `displaced`, it gets the jobs whose ids are taken, and `summary` does not name them.
     """
     holds_shares = vouched is None
-    known_format = (await _cluster(operator))[1].known_format
-    if holds_shares and known_format < HELD_SHARES_FORMAT:
-        jobs = _unless(jobs, _is_shared, (await read_after(operator.ledger, 0))[1], summary)
-    if known_format < LABEL_CHANGES_FORMAT:
-        jobs = _unless(jobs, _has_label_changes, (await read_after(operator.ledger, 0))[1], summary)
-    elif known_format < REMOVAL_DIGESTS_FORMAT:
-        jobs = _unless(jobs, _has_removal_digests, (await read_after(operator.ledger, 0))[1], summary)
     pages, turn, silent = _pages(jobs, summary), asyncio.Lock(), set[str]()
     settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     additions = list[CheckedJob]()  # one that overtook its job would decide it without its counted reports
@@ -561,35 +549,6 @@ async def load(
         await _send_debts(operator, debts_in(debts[at : at + PAGE_DEBTS]), silent)
     if summary.without_reports or summary.without_late:
         summary.excuse(take_all(Amendments(), (await read_after(operator.ledger, 0))[1]))
-
-
-def _is_shared(closed: Closed, amended: Amendment) -> bool:
-    """An earlier release would turn its shares on."""
-    return bool(closed.summary.shared_with if amended.teams is None else amended.teams)
-
-
-def _has_label_changes(_closed: Closed, amended: Amendment) -> bool:
-    """An earlier release would show its first labels, and drop the later ones at its next change."""
-    return amended.label_changes is not None
-
-
-def _has_removal_digests(closed: Closed, amended: Amendment) -> bool:
-    """An earlier release would show the labels that were removed."""
-    return bool(amended.removed_labels.difference(closed.summary.labels or ()))
-
-
-def _unless(
-    jobs: Iterator[CheckedJob | None],
-    must_wait: Callable[[Closed, Amendment], bool],
-    amended: Mapping[JobPlace, Amendment],
-    summary: Summary,
-) -> Iterator[CheckedJob | None]:
-    """Less the jobs that must wait for the upgrade's end."""
-    for job in jobs:
-        if job and must_wait(job.closed, amended.get((job.closed.accepted_ms, job.closed.key), Amendment())):
-            summary.too_new += [job.closed.summary.id] * (not _is_addition(job))
-        else:
-            yield job
 
 
 def _is_addition(saved: CheckedJob) -> bool:
@@ -637,22 +596,13 @@ def _replicas_of(saved: CheckedJob, partition_map: PartitionMap) -> tuple[str, .
     return partition_map.placement_of(saved.closed.key).reducers
 
 
-def _has_provenance(saved: CheckedJob) -> bool:
-    """Or any other part of that format. A job from before it may have got such reports after the upgrade."""
-    sets = map(unpack_reports, filter(None, (saved.packed.counted, saved.packed.late)))
-    return saved.closed.format >= PROVENANCE_FORMAT or any(
-        Provenance in map(type, one.names.values()) for one in sets
-    )
-
-
 def _by_replicas(
     page: list[CheckedJob], partition_map: PartitionMap, summary: Summary
 ) -> dict[tuple[str, ...], list[CheckedJob]]:
     """Less the jobs that must wait for an upgrade, which `summary` gets."""
     groups: dict[tuple[str, ...], list[CheckedJob]] = {}
     for saved in page:
-        would_forget = partition_map.known_format < PROVENANCE_FORMAT and _has_provenance(saved)
-        if would_forget or not partition_map.all_know(saved.closed.spec):
+        if partition_map.known_format < OLDEST_PEER_FORMAT or not partition_map.all_know(saved.closed.spec):
             summary.too_new.append(saved.closed.summary.id)
         else:
             groups.setdefault(_replicas_of(saved, partition_map), []).append(saved)

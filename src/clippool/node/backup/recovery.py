@@ -22,7 +22,7 @@ from clippool.protocol.job.outcome import iso_time
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.values import Entry
-from clippool.server.supervised import KEPT_OUT_FORMAT, Listing, ListJobs, Resume
+from clippool.server.supervised import Listing, ListJobs, Resume
 from clippool.storage.encoding import CheckedJob
 from clippool.storage.index import Keys
 
@@ -147,12 +147,6 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
                 standings = interrupted.standings_in(pieces := jobs[key_of(old.id), old.nonce])
                 deadline_s = max((note.deadline_s for _, note in standings), default=0)
                 redone = sorted({name for redos, _ in standings for name in kept_out(redos)})
-                if (
-                    old.spec.task
-                    and (redone or old.spec.without_workers)
-                    and now.map.known_format < KEPT_OUT_FORMAT
-                ):
-                    raise Unavailable("keeping its redone workers out needs every node to be upgraded")
                 if old.spec.task and interrupted.lacks_a_redo(pieces):
                     raise Unavailable(
                         "the backup has lost a redo, so it cannot say which workers to keep out"

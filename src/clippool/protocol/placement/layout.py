@@ -22,7 +22,6 @@ from clippool.protocol.placement.zones import most_in_a_zone, zone_of, zones_by_
 MOVES_FOR_A_RING = 1.5
 # or mending would leave a reducer with this many times the siblings that it has in an even ring.
 SIBLINGS_FOR_A_RING = 4
-PAIRS_FORMAT = 9  # an earlier release could not recover after a step that adds or drops two slots
 
 
 def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
@@ -120,7 +119,6 @@ def next_step(
     can_vote: Callable[[str], bool],
     given_up: Collection[str] = (),
     zones: Mapping[str, str] = MappingProxyType({}),
-    in_pairs: bool = True,
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
@@ -129,14 +127,14 @@ def next_step(
     costs no vote, so it is enough for a quorum of the others to vote.
 
     `zones` has each node's zone. No step gives a zone a majority of the slots. One of three zones would have
-    half of four slots, so with zones they are added and dropped `in_pairs`.
+    half of four slots, so with zones they are added and dropped in pairs.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:
         return None
     zone = {name: zones.get(node_of(name), node_of(name)) for name in (*placement.reducers, *target)}
     held = Counter(map(zone.get, {*placement.reducers, reducer}))  # as if this reducer had a slot already
-    in_pairs &= bool(zones) and len(slots) != 4 and _is_spread([zone[slot.reducer] for slot in slots])
+    in_pairs = bool(zones) and len(slots) != 4 and _is_spread([zone[slot.reducer] for slot in slots])
     if in_pairs and (
         resized := _with_a_pair(placement, reducer, version, can_vote, zone)
         or _without_a_pair(placement, reducer, version, can_vote, zone, given_up)

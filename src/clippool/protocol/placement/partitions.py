@@ -106,9 +106,6 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
         return {name: since for slot in self.slots for name, since in slot.keepers.items()}
 
 
-LATE_FENCE_FORMAT = 13
-
-
 class Run(msgspec.Struct, frozen=True):
     """One start of a reducer's process."""
 
@@ -236,7 +233,7 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         )
 
     def fence(self, reducers: Iterable[str], late_s: int = 0) -> "PartitionMap":
-        late = late_s if late_s and self.known_format >= LATE_FENCE_FORMAT else msgspec.UNSET
+        late = late_s or msgspec.UNSET
         fenced = {
             name: replace(self.runs[name], incarnation=self.version + 1, is_fenced=True, late_s=late)
             for name in reducers

@@ -26,7 +26,6 @@ from clippool.model.cluster import Tuning
 from clippool.protocol.placement.partitions import ADDED, PartitionMap, Placement, Run, Slot, majority
 
 MAX_REMEMBERED_RUNS = 100
-FENCE_FORMAT = 8  # an earlier release would vote in spite of its fence
 MAX_FENCE_AFTER_S = 30.0
 
 

@@ -10,8 +10,6 @@ from clippool.protocol.reports.late import where
 from clippool.protocol.reports.singles import are_rollouts
 from clippool.protocol.reports.values import Reports
 
-LATE_FAILURES_FORMAT = 12  # an earlier release would take such a row for a rollout
-
 
 def failure_row(key: int, spec: Spec, shard: int) -> bytes:
     metrics, cell = len(spec.metric_names) or 1, Layout.of(spec).failure_cell(shard)
