@@ -23,11 +23,11 @@ from clippool.model.note import Note
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.job.outcome import Sealed, conclude, pool_reports
 from clippool.protocol.reports.drawn_cells import as_cells
-from clippool.protocol.reports.listing import listing_of
+from clippool.protocol.reports.exported import columns_of
 from clippool.protocol.reports.values import Entry, Reports
 from clippool.server.main import _keep_heap_warm
-from clippool.server.rollout_reads import _packed
-from clippool.wire.rollouts import PAGE_ROLLOUTS
+from clippool.wire.rollouts import COLUMN_ROLLOUTS
+from clippool.wire.stream import encode
 
 URI = b"s3://transcripts/job/0000/00.json"
 
@@ -135,8 +135,8 @@ def measure(name, shape, options):
     spec, reports = sealed.entry.spec, sealed.reports
 
     def export():
-        for first in range(0, shape.shards * shape.per_shard, PAGE_ROLLOUTS):
-            _packed(listing_of(spec, reports, b"", first, first + PAGE_ROLLOUTS))
+        for first in range(0, shape.shards * shape.per_shard, COLUMN_ROLLOUTS):
+            encode(columns_of(spec, reports, b"", first, first + COLUMN_ROLLOUTS))
 
     calls = [partial(conclude, sealed, 0), partial(pool_reports, spec, reports), export]
     if options.cells:

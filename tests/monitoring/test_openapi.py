@@ -119,6 +119,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     rivals = [report | {"job": "api-doc-rival", "shard": shard} for shard in range(5)]
     call("POST /v1/reports", 200, {"reports": rivals})
     call("GET /v1/jobs/{id}", 200, job="api-doc-rival", query="?wait=30")
+    call("GET /v1/jobs/{id}/reports/columns", 200, job="api-doc-rival")
     for path in "rank", "compare":
         call(f"POST /v1/{path}", 200, {"jobs": ["api-doc", "api-doc-rival"]})
     call("DELETE /v1/jobs/{id}", 200, job="api-doc-rival")
@@ -130,7 +131,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("POST /v1/rollouts", 200, rollout)
     call("POST /v1/rollouts", 200, {"rollouts": [rollout | {"rollout": 0, "uri": "log", "seconds": 2}]})
     call("POST /v1/rollouts", 422, rollout | {"rollout": 2})
-    for path in "rollouts", "rollouts/wanted", "rollouts/packed":
+    for path in "rollouts", "rollouts/wanted", "rollouts/packed", "rollouts/columns":
         call(f"GET /v1/jobs/{{id}}/{path}", 200, job="api-doc-singly")
     call("GET /v1/jobs/{id}/shards", 200, job="api-doc-singly", query="?name=a")
     call("POST /v1/work/take", 200, {"worker": worker})

@@ -36,6 +36,7 @@ from clippool.protocol.job.outcome import folded_at_close
 from clippool.protocol.reports import values
 from clippool.protocol.reports.fold import rows_of_shard
 from clippool.protocol.reports.listing import Listing, listing_of
+from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.uris import tag_of
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
@@ -214,10 +215,21 @@ class Rollouts:
     async def _listing(
         self, job_id: str, first: int, end: int | None, *, may_cut: bool
     ) -> tuple[Listing, int]:
-        """Also gives where it ends, which is sooner only if it `may_cut` and they are bulky."""
+        reports, failed, end = await self.read(job_id, first, end, may_cut=may_cut)
+        work = partial(listing_of, (await self._jobs.find(job_id)).spec, reports, failed, first, end)
+        return await self._offload(work) if end - first > MAX_JOBS else work(), end
+
+    async def read(
+        self, job_id: str, first: int, end: int | None, *, may_cut: bool
+    ) -> tuple[Reports, Failed, int]:
+        """At least the rows of these rollouts, the job's failed shards, and where those rollouts end.
+
+        That is sooner only if it `may_cut`, and they are an open job's and many or bulky.
+        """
         planned, found = (await self._layout(job_id)).rollouts, await self._jobs.find(job_id)
         key, end = key_of(job_id), planned if end is None else min(end, planned)
         if isinstance(found, Entry):
+            end = min(end, first + limits.MAX_PAGE_ROLLOUTS) if may_cut else end
             is_part = end - first <= limits.MAX_PAGE_ROLLOUTS and not why_no_single_rollouts(
                 found.spec, format_of(found)
             )
@@ -231,8 +243,7 @@ class Rollouts:
                 reports, failed = reports_in(states), failed_in(found, states)
         if isinstance(found, Closed):
             reports, failed = await self._shared_read(found), found.failed
-        work = partial(listing_of, found.spec, reports, failed, first, end)
-        return await self._offload(work) if end - first > MAX_JOBS else work(), end
+        return reports, failed, end
 
     async def reports_with(self, closed: Closed, shard: int) -> Reports:
         """As `Jobs.counted`, but it may have only this shard's."""

@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from clippool.analysis.packed import pack
 from clippool.model import limits
 from clippool.model.choosing import left_out
 from clippool.model.codec import from_json, to_json
@@ -17,7 +18,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.views import Close, Noted, Redo
-from clippool.protocol.job.outcome import without_unused
+from clippool.protocol.job.outcome import scores_at_close, without_unused
 from clippool.protocol.job.verdicts import teams_request
 from clippool.protocol.reports.reruns import with_reruns
 from clippool.protocol.reports.values import Closed, Entry
@@ -158,6 +159,17 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
 
         return Response(await (turns.once(run, render) if _is_large(closed.spec) else render()))
 
+    async def columns(request: Request) -> Response:
+        closed = await reading.with_reports(job_id := request.params["id"])
+        run = f"columns {job_id} {closed.closed_ms} {closed.digest.hex()}"
+
+        async def render() -> LargeBody:
+            fold = partial(scores_at_close, closed, await jobs.stored(closed))
+            return await LargeBody.of(pack(*await reducer.ports.offload(fold)))
+
+        body = await (turns.once(run, render) if _is_large(closed.spec) else render())
+        return Response(body, content_type="application/octet-stream")
+
     async def peek(request: Request) -> Response:
         async with await turn_for(request):
             return Response(to_json(await reading.peek(request.params["id"])))
@@ -209,6 +221,7 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         Route("POST", "/v1/jobs/{id}/redo", "submit", redo),
         Route("POST", "/v1/jobs/{id}/failures", REPORTERS, partial(failures.fail, reducer)),
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
+        Route("GET", "/v1/jobs/{id}/reports/columns", "read", columns, bulky=True),
         Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
         Route(
             "GET",

@@ -102,9 +102,21 @@ OPERATIONS = {
     ),
     "GET /v1/jobs/{id}/rollouts/packed": Operation(
         "getPackedRollouts",
-        "For the SDK: read a page of rollouts as packed rows",
+        "For the SDK of 0.15: read a page of rollouts as packed rows",
         {200: "application/msgpack"},
         errors=_NO_JOB | {410: "The rollouts have expired"},
+    ),
+    "GET /v1/jobs/{id}/rollouts/columns": Operation(
+        "getRolloutColumns",
+        "For the SDK: read a page of rollouts as columns",
+        {200: "application/msgpack"},
+        errors=_NO_JOB | {410: "The rollouts have expired"},
+    ),
+    "GET /v1/jobs/{id}/reports/columns": Operation(
+        "getReportColumns",
+        "For the SDK: read the reports that a closed job counted, as columns",
+        {200: "application/octet-stream"},
+        errors=_NO_JOB | {409: "The job is still running", 410: "The reports have expired"},
     ),
     "GET /v1/jobs/{id}/rollouts/wanted": Operation(
         "getWantedRollouts", "Say which rollouts are still to run", {200: WantedRollouts}, errors=_NO_JOB

@@ -1,7 +1,6 @@
 """What a team can read of a job's rollouts: those that count, those still wanted, and one shard's."""
 
 from functools import partial
-from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,18 +9,17 @@ from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.errors import Expired, Invalid
 from clippool.model.job import Job
-from clippool.model.provenance import Provenance
 from clippool.model.rollouts import CountedRollout, Layout, why_no_single_rollouts
 from clippool.model.shardset import ShardSet
 from clippool.model.views import Explanation, WantedRollouts
+from clippool.protocol.reports.exported import columns_of, counted_rows
 from clippool.protocol.reports.listing import Listing
 from clippool.protocol.reports.redone import paint
-from clippool.protocol.reports.values import CONFLICTING
 from clippool.reducer.jobs import format_of
 from clippool.reducer.process import Reducer
 from clippool.server.reading import JobReader
 from clippool.server.routing import Request, Response, Route
-from clippool.wire.rollouts import PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage, counted_layout
+from clippool.wire.rollouts import COLUMN_ROLLOUTS, PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage
 from clippool.wire.stream import encode
 
 MAX_EXPLAINED_ROLLOUTS = 1_000
@@ -29,21 +27,7 @@ MAX_INLINE_ROLLOUTS = 2_000  # more are packed beside the event loop
 
 
 def _packed(listing: Listing) -> bytes:
-    spec, stored = listing.spec, listing.rows
-    rows = np.empty(len(stored), counted_layout(len(spec.metric_names) or 1))
-    rows["number"], rows["seconds"], rows["generation"] = (
-        listing.numbers,
-        listing.seconds,
-        stored["generation"],
-    )
-    rows["scores"] = listing.scores[:, list(map(spec.metric_names.index, spec.metrics or ())) or [0]]
-    rows["conflicting"], rows["attempt"] = np.divmod(stored["attempt"], CONFLICTING)
-    rows["averaged"] = listing.are_averaged
-    keys, source_places = np.unique(stored["worker"], return_inverse=True)
-    sources = [Provenance(one) if type(one) is str else one for one in map(listing.names.get, keys.tolist())]
-    senders: dict[tuple[str, str], int] = {}
-    places = [senders.setdefault(one, len(senders)) for one in map(attrgetter("worker", "token"), sources)]
-    rows["sender"] = np.array(places, np.uint32)[source_places]
+    rows, senders = counted_rows(listing)
     uris = [None, *filter(None, each := listing.uris())]
     has_uri = np.fromiter(map(bool, each), bool, len(each))
     rows["uri"] = has_uri.cumsum() * has_uri
@@ -106,6 +90,15 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         body = await reducer.ports.offload(pack) if len(listing.rows) > MAX_INLINE_ROLLOUTS else pack()
         return Response(body, content_type="application/msgpack")
 
+    async def columns(request: Request) -> Response:
+        spec = (await reducer.jobs.find(job_id := request.params["id"])).spec
+        start = int(request.number("start", 0, 0, max(Layout.of(spec).rollouts - 1, 0)))
+        size = int(request.number("size", COLUMN_ROLLOUTS, 1, COLUMN_ROLLOUTS))
+        reports, failed, end = await reducer.rollouts.read(job_id, start, start + size, may_cut=True)
+        pack = partial(columns_of, spec, reports, failed, start, end)
+        page = await reducer.ports.offload(pack) if end - start > MAX_INLINE_ROLLOUTS else pack()
+        return Response(encode(page), content_type="application/msgpack")
+
     async def wanted(request: Request) -> Response:
         return Response(to_json(await _wanted(reducer, reading, request.params["id"])))
 
@@ -118,6 +111,15 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             packed_page,
             bulky=True,
             query=("start",),
+            at_once=PAGES_AT_ONCE,
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{id}/rollouts/columns",
+            "read",
+            columns,
+            bulky=True,
+            query=("start", "size"),
             at_once=PAGES_AT_ONCE,
         ),
         Route("GET", "/v1/jobs/{id}/rollouts/wanted", ("read", "submit"), wanted, bulky=True),

@@ -14,7 +14,7 @@ from clippool.wire.stream import Records
 
 ABSENT = -(2.0**1000)  # in place of a score or a length. NaN would hide a team's own NaN, which is refused
 # Reading three pages at once lets the replicas, the node that serves them and the client work side by side.
-PAGE_ROLLOUTS, PAGES_AT_ONCE = 8_000, 3
+PAGE_ROLLOUTS, COLUMN_ROLLOUTS, PAGES_AT_ONCE = 8_000, 64_000, 3
 
 
 @cache
@@ -60,9 +60,36 @@ def counted_layout(metrics: int) -> list[Any]:
 
 
 class PackedPage(msgspec.Struct, gc=False):
-    """The counted ones among `PAGE_ROLLOUTS` rollouts. A row's `sender` and `uri` index these lists."""
+    """The counted ones among `PAGE_ROLLOUTS` rollouts. A row's `sender` and `uri` index these lists.
+
+    The SDK of 0.15 reads these.
+    """
 
     rows: bytes  # in `counted_layout`
     senders: list[tuple[str, str]]  # a worker, and the token that sent its rollouts
     uris: list[str | None]
     lost: dict[int, tuple[LostDraw, ...]]  # by number
+
+
+NOBODY = 2**32 - 1
+LOST_LAYOUT = [  # a `LostDraw`, as in `pooling.provenances.LOST`
+    ("number", "<u4"),  # of the rollout that lists it
+    ("rollout", "<i8"),
+    ("age_s", "<f8"),
+    ("lost_by", "<u4"),  # a place in `RolloutColumns.names`, or NOBODY
+    ("cause", "u1"),
+    ("cut_short", "?"),
+    ("suspect", "u1"),
+]
+
+
+class RolloutColumns(msgspec.Struct, gc=False):
+    """The counted ones among some rollouts, with no object for a rollout or a lost draw."""
+
+    rows: bytes  # in `counted_layout`. Here a row's `uri` is its size in `uris`
+    uris: bytes  # in UTF-8
+    lost: bytes  # in `LOST_LAYOUT`, by number and then in the order of their starts
+    names: list[str]  # of workers. This and the next two go together, and a row's `sender` indexes them
+    tokens: list[str]
+    teams: list[str]
+    end: int  # the first rollout that it does not cover

@@ -77,7 +77,7 @@ from clippool.model.result import Redone, Result
 from clippool.model.rollouts import Layout
 from clippool.model.sharing import Shared
 from clippool.model.views import Close, Explanation, Peek, Redo, Wanted, WantedRollouts
-from clippool.wire.rollouts import PAGE_ROLLOUTS, PAGES_AT_ONCE, PackedPage
+from clippool.wire.rollouts import COLUMN_ROLLOUTS, PAGES_AT_ONCE, RolloutColumns
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
@@ -688,16 +688,22 @@ class AsyncJobHandle:
         """The job's rollouts. A running job's include all that were saved before this call. Loads numpy."""
         from clippool.client.api.rollout_table import RolloutTable
 
-        async def page(start: int) -> PackedPage:
+        async def pages_of(start: int, end: int) -> list[RolloutColumns]:
+            found = list[RolloutColumns]()
             async with turn:
-                answer = await self._client.call("GET", f"{self._path}/rollouts/packed?start={start}")
-            return msgpack.decode(body_of(answer), type=PackedPage)
+                while start < end:
+                    path = f"{self._path}/rollouts/columns?start={start}&size={end - start}"
+                    body = body_of(await self._client.call("GET", path))
+                    found.append(msgpack.decode(body, type=RolloutColumns))
+                    start = found[-1].end
+            return found
 
         spec, turn = (await self.status()).spec, asyncio.Semaphore(PAGES_AT_ONCE)
-        starts = range(0, Layout.of(spec).rollouts or 1, PAGE_ROLLOUTS)  # the node says why a job has none
-        pages = [asyncio.create_task(page(start)) for start in starts]
+        planned = Layout.of(spec).rollouts or 1  # the node says why a job has none
+        starts = range(0, planned, COLUMN_ROLLOUTS)
+        pages = [asyncio.create_task(pages_of(at, min(at + COLUMN_ROLLOUTS, planned))) for at in starts]
         try:
-            return RolloutTable(spec, await asyncio.gather(*pages))
+            return RolloutTable(spec, [page for some in await asyncio.gather(*pages) for page in some])
         finally:
             for one in pages:
                 one.cancel()

@@ -7,7 +7,8 @@ from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
-from clippool.analysis.evaluation import Evaluation, Singles
+from clippool.analysis.evaluation import Counted, Evaluation, Singles
+from clippool.analysis.packed import unpack
 from clippool.client.errors import body_of
 from clippool.model import choosing
 from clippool.model.codec import from_json
@@ -27,7 +28,8 @@ Client = Any  # an `AsyncClient`, whose module imports this one
 async def evaluations(
     client: Client, ids: Iterable[str], with_reports: bool = True, with_rollouts: bool = False
 ) -> list[Evaluation]:
-    turn = asyncio.Semaphore(JOBS_AT_ONCE)
+    handles, turn = list(map(client.job, ids)), asyncio.Semaphore(JOBS_AT_ONCE)
+    is_pair = len(handles) == 2
 
     async def fetch(handle: Any) -> Evaluation:
         async with turn:
@@ -35,11 +37,15 @@ async def evaluations(
             if not with_reports:
                 return alone
             try:
-                doubted, reports = await asyncio.gather(_doubted(client, handle.id), handle.reports())
+                doubted, counted = await asyncio.gather(
+                    _doubted(client, handle.id), _counted(client, handle.id)
+                )
             except Expired:
                 return alone
-        found = await asyncio.to_thread(Evaluation.of, alone.job, reports)
+        found = await asyncio.to_thread(Evaluation, alone.job, counted)
         found.doubt(doubted)
+        if is_pair:  # so that one is judged while the other is read
+            await asyncio.to_thread(found.judged)
         if with_rollouts:
             with suppress(Invalid, NotFound):  # the job takes none, or the node is of 0.9
                 async with turn:
@@ -53,12 +59,18 @@ async def evaluations(
                 found.relabel(await handle.labels())
         return found
 
-    fetches = [asyncio.create_task(fetch_with_labels(handle)) for handle in list(map(client.job, ids))]
+    fetches = [asyncio.create_task(fetch_with_labels(handle)) for handle in handles]
     try:
         return await asyncio.gather(*fetches)
     finally:
         for one in fetches:
             one.cancel()
+
+
+async def _counted(client: Client, job_id: str) -> Counted:
+    return await asyncio.to_thread(
+        unpack, body_of(await client.call("GET", f"/v1/jobs/{job_id}/reports/columns"))
+    )
 
 
 async def _doubted(client: Client, job_id: str) -> list[str]:

@@ -1,21 +1,32 @@
 """A job's rollouts, held as columns so that millions of them are cheap. Loads numpy."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import cached_property
+from itertools import chain
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
+from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.optional import library
 from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import CountedRollout, Layout
 from clippool.model.rows import rounded_seconds
 from clippool.model.spec import Spec
-from clippool.wire.rollouts import PackedPage, counted_layout
+from clippool.wire.rollouts import LOST_LAYOUT, NOBODY, RolloutColumns, counted_layout
 
 ROLLOUTS_AT_ONCE = 10_000
 
 Column = NDArray[Any]
+
+_CAUSES: list[Any] = [cause.name.lower() for cause in Cause]
+
+
+def _joined(parts: list[bytes], layout: list[Any]) -> Column:
+    return np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).view(layout)
 
 
 def _with_nones(column: Column) -> list[Any]:
@@ -27,19 +38,40 @@ def _with_nones(column: Column) -> list[Any]:
 class RolloutTable(Sequence[CountedRollout]):
     """A job's rollouts, by shard and then by index."""
 
-    def __init__(self, spec: Spec, pages: list[PackedPage]) -> None:
+    def __init__(self, spec: Spec, pages: list[RolloutColumns]) -> None:
         self._spec, self._per_shard = spec, Layout.of(spec).per_shard
-        self._lost = {number: draws for page in pages for number, draws in page.lost.items()}
-        parts, layout = [], np.dtype(counted_layout(len(spec.metric_names) or 1))
-        senders, uris = list[tuple[str, str]](), list[str | None]()
-        for page in pages:
-            parts.append(rows := np.frombuffer(page.rows, layout).copy())
-            rows["sender"] += len(senders)
-            rows["uri"] += len(uris)
-            senders += page.senders
-            uris += page.uris
-        self._rows, self._uris = np.concatenate(parts), np.array(uris, object)
-        self._workers, self._tokens = np.array(senders, object).reshape(-1, 2).T
+        self._rows = _joined([page.rows for page in pages], counted_layout(len(spec.metric_names) or 1))
+        self._losses = _joined([page.lost for page in pages], LOST_LAYOUT)
+        self._text = b"".join([page.uris for page in pages])
+        self._text_ends = self._rows["uri"].cumsum(dtype=np.int64)
+        firsts = np.cumsum([0, *(len(page.names) for page in pages)], dtype=np.uint32)[:-1]
+        self._rows["sender"] += firsts.repeat([len(page.rows) // self._rows.itemsize for page in pages])
+        firsts = firsts.repeat([len(page.lost) // self._losses.itemsize for page in pages])
+        self._losses["lost_by"] += firsts * (self._losses["lost_by"] != NOBODY)
+        self._workers, self._tokens, self._teams = (
+            np.fromiter(chain.from_iterable(getattr(page, field) for page in pages), object)
+            for field in ("names", "tokens", "teams")
+        )
+
+    @cached_property
+    def _lost(self) -> dict[int, tuple[LostDraw, ...]]:
+        lists = defaultdict[int, list[LostDraw]](list)
+        for number, rollout, age_s, by, cause, cut_short, suspect in self._losses.tolist():
+            lost_by = UNSET if by == NOBODY else (self._workers[by], self._teams[by])
+            marks = cut_short or UNSET, SUSPICIONS[suspect] or UNSET
+            lists[number].append(LostDraw(rollout, _CAUSES[cause], age_s, lost_by, *marks))
+        return {number: tuple(draws) for number, draws in lists.items()}
+
+    def _uris(self, chosen: Any = slice(None)) -> list[str]:
+        text, ends = self._text, self._text_ends[chosen]
+        spans = zip((ends - self._rows["uri"][chosen]).tolist(), ends.tolist(), strict=True)
+        return [text[start:end].decode() for start, end in spans]
+
+    def _uri_column(self, chosen: Any = slice(None)) -> Column:
+        """With None for a gap."""
+        found = np.fromiter(self._uris(chosen), object)
+        found[self._rows["uri"][chosen] == 0] = None
+        return found
 
     @property
     def lost(self) -> dict[tuple[int, int], tuple[LostDraw, ...]]:
@@ -53,17 +85,14 @@ class RolloutTable(Sequence[CountedRollout]):
         return len(self._rows)
 
     def __getitem__(self, index: Any) -> Any:
-        return (
-            self._counted(self._rows[index])
-            if isinstance(index, slice)
-            else self._counted(self._rows[[index]])[0]
-        )
+        return self._counted(index) if isinstance(index, slice) else self._counted([index])[0]
 
     def __iter__(self) -> Iterator[CountedRollout]:
         for start in range(0, len(self), ROLLOUTS_AT_ONCE):
             yield from self[start : start + ROLLOUTS_AT_ONCE]
 
-    def _counted(self, rows: Column) -> list[CountedRollout]:
+    def _counted(self, chosen: Any) -> list[CountedRollout]:
+        rows = self._rows[chosen]
         names, numbers = self._spec.metrics, rows["number"]
         columns = (
             *(part.tolist() for part in np.divmod(numbers, self._per_shard)),
@@ -72,7 +101,7 @@ class RolloutTable(Sequence[CountedRollout]):
             rows["attempt"].tolist(),
             rows["generation"].tolist(),
             _with_nones(rounded_seconds(rows["seconds"])),
-            [uri or "" for uri in self._uris[rows["uri"]]],
+            self._uris(chosen),
             [self._lost.get(number, ()) for number in numbers.tolist()],
             rows["conflicting"].tolist(),
             rows["averaged"].tolist(),
@@ -94,8 +123,8 @@ class RolloutTable(Sequence[CountedRollout]):
         }
         after: dict[str, Any] = {
             "seconds": rounded_seconds(rows["seconds"]),
-            "uri": (self._uris, rows["uri"]),
-            "redrawn": np.isin(rows["number"], [number for number, draws in self._lost.items() if draws]),
+            "uri": (self._uri_column(), np.arange(len(rows))),
+            "redrawn": np.isin(rows["number"], self._losses["number"]),
             **{name: rows[name].astype(np.int64) for name in ("attempt", "generation")},
             **{name: rows[name] for name in ("conflicting", "averaged")},
         }
@@ -105,12 +134,12 @@ class RolloutTable(Sequence[CountedRollout]):
 
     def own_scores(self) -> tuple[Column, Column, Column, Column]:
         """The shard, scores by metric, seconds and uri of each rollout that is not `averaged`."""
-        rows = self._rows[~self._rows["averaged"]]
+        rows = self._rows[are_own := ~self._rows["averaged"]]
         return (
             rows["number"].astype(np.int64) // self._per_shard,
             rows["scores"],
             rows["seconds"],
-            self._uris[rows["uri"]],
+            self._uri_column(are_own),
         )
 
     def to_dict(self) -> dict[str, list[Any]]:

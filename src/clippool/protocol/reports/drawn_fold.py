@@ -32,6 +32,20 @@ def _keys_of(names: list[str]) -> NDArray[np.uint64]:
     return np.fromiter(map(source_key if "" in names else key_of, names), np.uint64, len(names))
 
 
+def runner_numbers(listed: NDArray[np.uint64], keys: NDArray[np.uint64]) -> Ints:
+    """Each key's place among those. Keys are hashes, so their low bits find most of them in a table."""
+    mask = 2 ** (len(listed).bit_length() + 5) - 1
+    table = np.zeros(mask + 1, np.int32)
+    table[listed.view(np.intp) & mask] = np.arange(len(listed))
+    found: Ints = table.take(keys.view(np.intp) & mask).astype(np.intp)
+    if len(missed := (listed.take(found) != keys).nonzero()[0]):
+        order = listed.argsort()
+        found[missed] = order.take(listed.take(order).searchsorted(keys.take(missed)), mode="clip")
+        if (listed.take(found.take(missed)) != keys.take(missed)).any():
+            raise KeyError("a draw's runner is not listed")
+    return found
+
+
 class Fleet:
     """Numbers a job's runners. Those of one name and team are one worker."""
 
@@ -43,17 +57,7 @@ class Fleet:
             self.worker_keys = self.name_keys + np.uint64(3) * np.fromiter(map(key_of, teams), np.uint64)
 
     def numbers(self, keys: NDArray[np.uint64]) -> Ints:
-        """Keys are hashes, so their low bits find most of them in a table."""
-        mask = 2 ** (len(self._keys).bit_length() + 5) - 1
-        table = np.zeros(mask + 1, np.int32)
-        table[self._keys.view(np.intp) & mask] = np.arange(len(self._keys))
-        found: Ints = table.take(keys.view(np.intp) & mask).astype(np.intp)
-        if len(missed := (self._keys.take(found) != keys).nonzero()[0]):
-            order = self._keys.argsort()
-            found[missed] = order.take(self._keys.take(order).searchsorted(keys.take(missed)), mode="clip")
-            if (self._keys.take(found.take(missed)) != keys.take(missed)).any():
-                raise KeyError("a draw's runner is not listed")
-        return found
+        return runner_numbers(self._keys, keys)
 
 
 class DrawnFold:
