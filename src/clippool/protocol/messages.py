@@ -338,6 +338,7 @@ class ReadJob(Message, tag=13):
     workers: list[str] = []  # for `knows_workers`
     rollouts: tuple[int, int] | None = None  # with "reports": only the cells of `Layout.parts` for these
     # With `rollouts` and a `start` of 0, a bulky answer ends at the rollout `JobState.next`.
+    draw_sums: bytes = b""  # of the asker's own table, whose draws a read of all reports leaves out
 
 
 class JobState(Message, tag=14):

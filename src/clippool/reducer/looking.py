@@ -21,14 +21,17 @@ from clippool.reducer.handover import contents_of, room_for
 from clippool.reducer.quorum import Quorum
 
 
-async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> Closed | list[JobState]:
+async def look(
+    quorum: Quorum, key: int, detail: Detail, shard: int | None, draw_sums: bytes = b""
+) -> Closed | list[JobState]:
     """Reports that took several slices are merged already, and are all in the first `JobState`.
 
     "progress" brings the short reports, or every report if it takes that to see which of two rivals counts.
     """
 
     async def ask(detail: Detail, start: int) -> Closed | list[JobState]:
-        return await quorum.ask(key, lambda version: ReadJob(version, key, detail, shard, start), _step_of)
+        request = partial(ReadJob, key=key, detail=detail, shard=shard, start=start, draw_sums=draw_sums)
+        return await quorum.ask(key, request, _step_of)
 
     while True:
         first = await ask(detail, 0)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -10,8 +11,9 @@ from msgspec.structs import replace
 
 from clippool.dispatch.port import FleetView
 from clippool.model.backlog import Backlog
+from clippool.model.codec import from_json, to_json
 from clippool.model.coverage import are_short, metric_coverages
-from clippool.model.errors import Conflict, Expired, NotFound
+from clippool.model.errors import ClippoolError, Conflict, Expired, NotFound, Unavailable
 from clippool.model.job import Job, Progress
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
@@ -33,8 +35,10 @@ from clippool.protocol.timing import TICK_S
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import failed_in, reports_in
+from clippool.reducer.own_rows import read_for_figures
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
+from clippool.server.bodies import WAIT_FOR_TURN_S, Turns
 from clippool.server.forecast import Moment, forecast
 from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
 from clippool.server.wanted import Delays, Loop, are_redone, wanted
@@ -42,6 +46,7 @@ from clippool.stopping import looks_of
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 MAX_INLINE_FAILURES = 2_000
+MAX_SENT_ROLLOUTS = 20_000  # of a job that any reducer may read for a peek
 
 NO_FLEET = FleetView()
 
@@ -56,7 +61,10 @@ class JobReader:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
         self._clock, self._times, self._backlog = reducer.ports.clock, LookTimes(), backlog
         self._doubts, self._maps, self._rollouts = reducer.state.doubts, reducer.maps, reducer.rollouts
-        self._rulings = reducer.replica.rulings
+        self._rulings, self._peers, self._quorum = reducer.replica.rulings, reducer.peers, reducer.quorum
+        self._read_for_figures = partial(read_for_figures, reducer.replica, reducer.quorum, reducer.ports)
+        self._turns = Turns()
+        reducer.peers.handle_extension("peek", self._peek_for_peer)
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -89,11 +97,30 @@ class JobReader:
         return closed
 
     async def peek(self, job_id: str) -> Peek:
+        """A replica works it out for a job of very many rollouts, so that those need not travel."""
+        spec = (await self._jobs.find(job_id)).spec
+        replicas = self._quorum.in_turn(key_of(job_id))
+        if Layout.of(spec).rollouts > MAX_SENT_ROLLOUTS and self._peers.name not in replicas:
+            with suppress(Unavailable):
+                body = await self._peers.call_extension(replicas[0], "peek", job_id.encode(), WAIT_FOR_TURN_S)
+                return from_json(body, Peek)
+        return await self._peek_here(job_id)
+
+    async def _peek_for_peer(self, job_id: bytes) -> bytes:
+        try:
+            async with self._turns:
+                return to_json(await self._peek_here(job_id.decode()))
+        except ClippoolError:
+            raise Unavailable("its caller must read the job itself, and learn of the error") from None
+
+    async def _peek_here(self, job_id: str) -> Peek:
         spec = (found := await self._jobs.find(job_id)).spec
-        answer = await self._jobs.look(key_of(job_id), "reports")
-        if isinstance(answer, Closed) or isinstance(found, Closed):
+        if isinstance(read := await self._read_for_figures(key_of(job_id)), Closed) or isinstance(
+            found, Closed
+        ):
             raise Conflict(f"job {job_id} is closed: read its result")
-        reports, age_s = reports_in(answer), max(one.age_s for one in answer)
+        answer, reports = read
+        age_s = max(one.age_s for one in answer)
         spec = _with_deadline(spec, answer)
         wall_ns, redone_ms = self._clock.wall_ns(), max((one.asked_ms for one in answer[0].redos), default=0)
         backlog = await self._backlog(spec.task, job_id) if self._backlog and spec.task else None

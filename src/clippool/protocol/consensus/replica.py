@@ -362,9 +362,10 @@ class Replica:
                 state.reports = self._rollouts_of(table, table.layout.parts(first, end))
             elif look.shard is not None:
                 state.reports = self._rollouts_of(table, table.layout.parts_of_shard(look.shard))
+            elif look.detail.endswith(("progress", "short")):
+                state.reports, state.next = self._short_from(table, look.start)
             elif look.detail not in ("entry", "count"):
-                read = self._short_from if look.detail.endswith(("progress", "short")) else self._all_from
-                state.reports, state.next = read(table, look.start)
+                state.reports, state.next = self._all_from(table, look.start, look.draw_sums)
             return state
 
         return self._ask(look.key, look.version, describe)
@@ -376,14 +377,14 @@ class Replica:
             return reports
         return with_draws(reports, table.draws.shown(table.drawn_in(slice(parts[1].start, parts[1].stop))))
 
-    def _all_from(self, table: Table, start: int | None) -> tuple[Reports, int]:
+    def _all_from(self, table: Table, start: int | None, their_sums: bytes) -> tuple[Reports, int]:
         """One slice and the start of the next, or everything if there is no `start`."""
         wanted, end = table.seen(), 0
         if start is not None:
-            end = table.cut_for_draws(start, next_slice(wanted, start, table.row_bytes()))
+            end = table.cut_for_draws(start, next_slice(wanted, start, table.row_bytes()), their_sums)
         reports = table.copy(self.state.names, wanted, part := slice(start, end or None))
         return with_draws(
-            reports, table.draws.shown(table.drawn_in(part))
+            reports, table.draws.shown(table.drawn_in(part, their_sums))
         ) if table.draws.count else reports, end
 
     def _short_from(self, table: Table, start: int | None) -> tuple[Reports, int]:

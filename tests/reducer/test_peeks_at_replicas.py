@@ -1,0 +1,81 @@
+"""A peek at a job of draws is worked out at a replica, and still has every row that a quorum has."""
+
+import pytest
+
+from clippool.model.errors import Conflict
+from clippool.protocol.consensus.replica import Replica
+from clippool.protocol.reports import values
+from clippool.reducer import own_rows
+from clippool.server import reading
+from tests.protocol.written import GRANTED
+from tests.reducer.test_generations import scenario
+from tests.reducer.test_held_draws import ROLLOUTS, Leader, scores
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def sent(monkeypatch):
+    """How many draws each answer to a read has had."""
+    counts, read = [], Replica._all_from
+
+    def counting(*given):
+        counts.append((answer := read(*given))[0].draws.count)
+        return answer
+
+    monkeypatch.setattr(values, "SLICE_BYTES", 2000)
+    monkeypatch.setattr(reading, "MAX_SENT_ROLLOUTS", 0)
+    monkeypatch.setattr(Replica, "_all_from", counting)
+    return counts
+
+
+async def peek_at(world, name):
+    peek = await world.call(lambda reducer: reducer.reading.peek("job"), name)
+    return peek if isinstance(peek, Exception) else (peek.rollout_coverage, peek.provisional_estimate)
+
+
+def test_a_replica_is_sent_only_the_blocks_that_it_lacks(sent):
+    @scenario
+    async def story(world):
+        leader = await Leader(world).submit()
+        await leader.write(scores(range(ROLLOUTS), stage=GRANTED))
+        await leader.write(scores(range(800)))
+        assert await peek_at(world, "n0/0") == (0.8, 0.5) and not any(sent)
+        await leader.write([row._replace(scores=(1,)) for row in scores(range(800, 1000))], ["n1/0", "n2/0"])
+        assert leader.holders()["n0/0"].table.extent.complete == 200
+        coverage, estimate = await peek_at(world, "n0/0")
+        assert (coverage, round(estimate, 9)) == (1, 0.6) and 200 <= sum(sent) < 600
+
+    story()
+
+
+def test_a_redo_during_the_read_starts_it_again(monkeypatch):
+    @scenario
+    async def story(world):
+        leader, with_own = await Leader(world).submit(), own_rows._with_own
+        await leader.write(scores(range(800)))
+
+        async def after_a_redo(replica, job, *rest):
+            await world.processes["n0/0"].reducer.jobs.redo("job", [[0, 99]], [], "request")
+            return await with_own(replica, job, *rest)
+
+        monkeypatch.setattr(own_rows, "_with_own", after_a_redo)
+        assert await peek_at(world, "n0/0") == (0.4, 0.5)
+
+    story()
+
+
+def test_another_reducer_asks_a_replica_and_learns_of_an_error_itself(sent):
+    @scenario
+    async def story(world):
+        leader = await Leader(world).submit()
+        await leader.write(scores(range(800)))
+        other = world.processes["n0/0"].reducer
+        other.quorum.in_turn, read = lambda key: ["n1/0"], other.reading._read_for_figures
+        other.reading._read_for_figures = None
+        assert await peek_at(world, "n0/0") == (0.8, 0.5) and not any(sent)
+        other.reading._read_for_figures = read
+        await leader.call("cancel")
+        assert isinstance(await peek_at(world, "n0/0"), Conflict)
+
+    story()
