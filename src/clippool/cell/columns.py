@@ -1,7 +1,5 @@
 """State in columns: tables whose rows are reused, and arenas that give each owner a range of rows."""
 
-from collections.abc import Mapping
-from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -122,23 +120,6 @@ class Arena(_Columns):
         self.first[owners] = sizes.cumsum() - sizes
 
 
-class Index(dict[int, int]):
-    """A table's rows by their random 64-bit keys. `rows_of` finds most of them by the keys' last bits."""
-
-    _guesses = NO_ROWS
-
-    def rows_of(self, keys: Array, column: Array) -> Array:
-        """Or 0. `column` has each row's key."""
-        if not 2 * len(column) < len(self._guesses) <= 32 * len(column):
-            self._guesses = np.zeros(8 << len(column).bit_length(), np.int32)
-        places = (keys & np.uint64(len(self._guesses) - 1)).astype(np.intp)
-        rows: Array = self._guesses.take(places).astype(np.intp)
-        rows *= rows < len(column)
-        if len(missed := where(column.take(rows) != keys)):
-            rows[missed] = self._guesses[places[missed]] = rows_for(self, keys[missed])
-        return rows
-
-
 class Shortlist:
     """The rows of a table that may need attention, so that no turn has to read a whole column.
 
@@ -166,11 +147,6 @@ class Shortlist:
 
 def where(flags: Array) -> Array:
     return flags.nonzero()[0]
-
-
-def rows_for(index: Mapping[int, int], keys: Array) -> Array:
-    """The row of each key, or 0."""
-    return np.fromiter(map(index.get, keys.tolist(), repeat(0)), np.intp, len(keys))
 
 
 def cut(data: bytes, firsts: Array, sizes: Array) -> list[bytes]:

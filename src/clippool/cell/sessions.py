@@ -6,11 +6,12 @@ from itertools import chain
 
 import numpy as np
 
-from clippool.cell.columns import Array, distinct, grouped, ranks, rows_for, sizes_of, where
+from clippool.cell.columns import Array, distinct, grouped, ranks, sizes_of, where
 from clippool.cell.frames import Frames
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, CLAIMED, LISTED, NO_SEAT, OPEN, UNREAD
 from clippool.model.draws import Runner
+from clippool.model.index import rows_for
 from clippool.model.spec import JOB_ID, key_of
 from clippool.wire import fleet
 from clippool.wire.fleet import MAX_SEATS, Hello

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from clippool.cell.accounts import Accounts
-from clippool.cell.columns import Array, Index, Shortlist, where
+from clippool.cell.columns import Array, Shortlist, where
 from clippool.cell.eligibility import Eligibility
 from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
@@ -31,6 +31,7 @@ from clippool.cell.tables import (
     WorkerTable,
 )
 from clippool.model.draws import Runner, Stage
+from clippool.model.index import Index
 from clippool.wire.fleet import Do
 
 

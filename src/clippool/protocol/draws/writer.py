@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from clippool.model.changes import Changes, Tokens
 from clippool.model.draws import AGE, draw_keys
+from clippool.model.index import Index
 from clippool.model.note import Note
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog, Flags
@@ -72,9 +73,8 @@ class News(NamedTuple):
 class Writer:
     def __init__(self) -> None:
         self._jobs = np.zeros(FIRST_JOBS, _JOB)
-        self._handles: dict[int, int] = {}  # by token
-        self._free = list(reversed(range(FIRST_JOBS)))
-        self._index: tuple[Tokens, Ints] | None = None
+        self._handles = Index()  # by token. 0 is no handle
+        self._free = list(reversed(range(1, FIRST_JOBS)))
         self._backlog, self._runners = Backlog(), dict[int, bytes]()
         self._ages, self._aged = np.zeros(0, AGE), np.zeros(0, np.intp)
         self._age_numbers = np.zeros(0, np.intp)  # each is needed until these changes of its job are saved
@@ -91,12 +91,12 @@ class Writer:
             self._jobs = np.concatenate([self._jobs, np.zeros_like(self._jobs)])
         handle = self._handles[token] = self._free.pop()
         head, self._claims = (key, nonce, epoch, generation, 0, 0, 0, metrics, False), self._claims + 1
-        self._jobs[handle], self._index = (head, token, self._claims, self._number, NOT_OVER, 0, 0, 0), None
+        self._jobs[handle] = head, token, self._claims, self._number, NOT_OVER, 0, 0, 0
 
     def drop(self, token: int) -> None:
         """Its unsaved changes may or may not be saved."""
         if (handle := self._handles.pop(token, None)) is not None:
-            self._jobs["claim"][handle], self._index = 0, None
+            self._jobs["claim"][handle] = self._jobs["token"][handle] = 0
             self._free.append(handle)
             self._backlog = self._backlog.only(self._backlog.handles != handle)
             self._keep_ages(self._aged != handle)
@@ -125,15 +125,9 @@ class Writer:
         self._notes += [(self._handles[token], changes.number, note) for token, note in changes.notes]
 
     def _handles_of(self, tokens: Tokens) -> Ints:
-        if self._index is None:
-            handles = self._jobs["claim"].nonzero()[0]
-            handles = handles.take(self._jobs["token"].take(handles).argsort())
-            self._index = self._jobs["token"].take(handles), handles
-        known, handles = self._index
-        places = known.searchsorted(tokens)
-        if len(tokens) and not (len(known) and (known.take(places, mode="clip") == tokens).all()):
+        if not (handles := self._handles.rows_of(tokens, self._jobs["token"].copy())).all():
             raise ValueError("changes to a job that was not loaded, or was dropped")
-        return handles.take(places)
+        return handles
 
     def _drop_saved(self) -> None:
         """Once for all the answers to a batch, since it copies what is left."""
