@@ -127,10 +127,12 @@ def test_parity_carries_the_scores_of_a_worker_that_is_cut_off_in_its_first_roll
         crew.hire("a", options=["--task-version", "1"], CLIPPOOL_URL=wire.url)
         params = {"at": 0, "gate": str(tmp_path / "go")}
         job = crew.submit(1, params, redundancy="parity:2+1", task_version="1")
-        wait_for(crew.attempts)
+        wait_for(lambda: (0, 0, "a") in crew.attempts())
         time.sleep(1)  # for it to learn its peers
         wire.is_cut = True
         (tmp_path / "go").touch()
+        wait_for(lambda: any(one.rollout == 0 for one in job.rollouts()))
+        wire.is_cut = False  # it gets no new rollouts meanwhile
         assert not job.result(TIMEOUT_S).redrawn
     assert job.reports()[0].scores == scores_of(crew, "aaaaa")
 

@@ -61,6 +61,8 @@ from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.model.fleet import Verdict, WorkerStatus
 from clippool.model.views import RunningRollout
 from clippool.wire.fleet import Hello
+from clippool.wire.parity import Asker
+from clippool.wire.work import Mailbox
 
 QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
 MIN_SWEEP_S, SWEEP_S_PER_DRAW = 0.03, 5e-7
@@ -198,6 +200,9 @@ class Cell:
 
     def statuses(self, now: float) -> list[WorkerStatus]:
         return listing.statuses(self._state, self.judge, now)
+
+    def peers_of(self, asker: Asker) -> list[Mailbox]:
+        return listing.peers_of(self._state, asker)
 
     def live_workers(self, token: int, now: float) -> int | None:
         """How many may run this job, or None if the cell does not have it."""

@@ -1,16 +1,22 @@
 """What a cell tells people: its workers, and what a job waits for."""
 
+from operator import attrgetter
+
 import numpy as np
 
-from clippool.cell import backups, limits, slow, versions
+from clippool.cell import backups, copies, limits, slow, versions
 from clippool.cell.columns import Array, where
+from clippool.cell.dealing import are_present
 from clippool.cell.judge import Judge
 from clippool.cell.lengths import Running
 from clippool.cell.silence import LEASE_S
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE
+from clippool.coding.placement import spread
 from clippool.model.fleet import Standing, WorkerStatus
 from clippool.model.scopes import team_in
+from clippool.wire.parity import MAX_PEERS, Asker
+from clippool.wire.work import Mailbox
 
 NEW_SHARDS = 50
 TIMED_DRAWS = 8  # before a worker's speed is given
@@ -83,6 +89,15 @@ def _are_able(state: State, job: int, now: float) -> Array:
         _are_live(state, now) & state.eligibility.matrix[state.workers.kind, state.jobs.audience[job]]
     )
     return flags
+
+
+def peers_of(state: State, asker: Asker) -> list[Mailbox]:
+    """For its parity pieces: workers that are heard directly, from each other zone in turn, then its own."""
+    own = where(are_present(state) & ~copies.are_missing(state))
+    infos = state.workers.info[state.random.permutation(own)[: 4 * MAX_PEERS]].tolist()
+    infos = [one for one in infos if one.mailbox and one.name != asker.name]
+    infos.sort(key=lambda one: one.zone == asker.zone)
+    return [one.mailbox for one in spread(infos, attrgetter("zone"), MAX_PEERS)]
 
 
 def live_workers(state: State, job: int, now: float) -> int | None:

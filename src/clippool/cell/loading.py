@@ -107,6 +107,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
         on_error,
         None,
         spec.seeded,
+        parity=(policy.data, policy.parity) if (policy := spec.policy).kind == "parity" else None,
     )
     packed = msgspec.msgpack.encode(brief)
     jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed

@@ -38,12 +38,13 @@ class Channel:
         self, number: int, task: str, on_answer: Callable[[bytes], None], on_reset: Callable[[], None]
     ) -> None:
         self.number, self.task, self.on_answer, self.on_reset = number, task, on_answer, on_reset
+        self.on_group: Callable[[bytes], None] = lambda _: None
         self.connection: _Connection | None = None
 
-    def send(self, frame: bytes) -> None:
+    def send(self, frame: bytes, kind: Kind = Kind.FRAME) -> None:
         """Never blocks or raises. A frame that cannot go now is dropped, and `on_reset` follows later."""
         if self.connection:
-            self.connection.send(packet(Kind.FRAME, self.number, frame))
+            self.connection.send(packet(kind, self.number, frame))
 
 
 class _Connection(Framed):
@@ -101,6 +102,8 @@ class _Connection(Framed):
             self._channels[number].on_answer(bytes(frame[HEAD.size :]))
         elif kind == Kind.RESET:
             self._channels[number].on_reset()
+        elif kind == Kind.GROUP:
+            self._channels[number].on_group(bytes(frame[HEAD.size :]))
         elif kind == Kind.REFUSED:
             raise refusal(self.url, error_of(Answer(0, 0, bytes(frame[HEAD.size :]))))
 
@@ -180,6 +183,10 @@ class FleetLink:
 
     def _grown(self, first_s: float, most_s: float) -> float:
         return min(first_s * 1.5 ** min(self._failures, 20), most_s)
+
+    @property
+    def is_down(self) -> bool:
+        return not self._working
 
     @property
     def _working(self) -> _Connection | None:

@@ -1,7 +1,7 @@
 """Reed-Solomon over one message: any K of its K + M pieces give it back, bit for bit.
 
-Pieces pass through other workers, so the message is encrypted and each piece is signed, both under the
-attempt's ticket, which only its worker and the service know. A bad piece is thus dropped by itself, with no
+Pieces pass through other workers, so the message is encrypted and each piece is signed, both under a
+key that only its worker and the service know. A bad piece is thus dropped by itself, with no
 search over subsets. A piece is a header, its share of the code, and its signature.
 """
 
@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from pyeclib.ec_iface import ECDriver
 
-MAX_PARTIAL = 4  # of an attempt's messages whose pieces are still arriving
+MAX_PARTIAL = 4  # of one sender's messages whose pieces are still arriving
 
 _HEADER = struct.Struct("<BII")  # the piece's index, the message's number, and its length when encrypted
 _SIGNATURE_BYTES = 8
@@ -34,43 +34,43 @@ def _layout(data: int, parity: int, length: int) -> tuple[int, list[bytes]]:
     return share_bytes, [fragment[:-share_bytes] for fragment in blank]
 
 
-def _cipher(ticket: str) -> AESSIV:
-    return AESSIV(hashlib.blake2s(ticket.encode(), person=b"message").digest())
+def _cipher(key: str) -> AESSIV:
+    return AESSIV(hashlib.blake2s(key.encode(), person=b"message").digest())
 
 
-def _signature(ticket: str, body: bytes) -> bytes:
-    return hashlib.blake2b(body, key=ticket.encode(), digest_size=_SIGNATURE_BYTES, person=b"piece").digest()
+def _signature(key: str, body: bytes) -> bytes:
+    return hashlib.blake2b(body, key=key.encode(), digest_size=_SIGNATURE_BYTES, person=b"piece").digest()
 
 
-def split(ticket: str, number: int, message: bytes, data: int, parity: int) -> list[bytes]:
-    """The pieces of a message. A later message of the same attempt has a higher `number`."""
-    sealed = _cipher(ticket).encrypt(message, None)
+def split(key: str, number: int, message: bytes, data: int, parity: int) -> list[bytes]:
+    """The pieces of a message. A later message of the same sender has a higher `number`."""
+    sealed = _cipher(key).encrypt(message, None)
     share_bytes, _ = _layout(data, parity, len(sealed))
     bodies = [
         _HEADER.pack(index, number, len(sealed)) + fragment[-share_bytes:]
         for index, fragment in enumerate(_driver(data, parity).encode(sealed))
     ]
-    return [body + _signature(ticket, body) for body in bodies]
+    return [body + _signature(key, body) for body in bodies]
 
 
 class Assembly:
-    """The genuine pieces of one attempt's messages, as they arrive.
+    """The genuine pieces of one sender's messages, as they arrive.
 
-    >>> assembly = Assembly("ticket", 2, 1)
-    >>> [assembly.add(piece) for piece in split("ticket", 0, b"news", 2, 1)]
+    >>> assembly = Assembly("key", 2, 1)
+    >>> [assembly.add(piece) for piece in split("key", 0, b"news", 2, 1)]
     [None, b'news', None]
     """
 
-    def __init__(self, ticket: str, data: int, parity: int) -> None:
-        self.is_genuine = False  # whether any piece so far was signed with this ticket
-        self._ticket, self._data, self._parity = ticket, data, parity
+    def __init__(self, key: str, data: int, parity: int) -> None:
+        self.is_genuine = False  # whether any piece so far was signed with this key
+        self._key, self._data, self._parity = key, data, parity
         self._partial: dict[tuple[int, int], dict[int, bytes]] = {}  # by number and length, then by index
         self._latest = -1
 
     def add(self, piece: bytes) -> bytes | None:
         """Returns a message once enough of its pieces are in, unless a later one has been returned."""
         body, signature = piece[:-_SIGNATURE_BYTES], piece[-_SIGNATURE_BYTES:]
-        if len(body) <= _HEADER.size or not hmac.compare_digest(signature, _signature(self._ticket, body)):
+        if len(body) <= _HEADER.size or not hmac.compare_digest(signature, _signature(self._key, body)):
             return None
         self.is_genuine = True
         (index, number, length), share = _HEADER.unpack_from(body), body[_HEADER.size :]
@@ -87,9 +87,9 @@ class Assembly:
             return None
         sealed = bytes(_driver(self._data, self._parity).decode(list(fragments.values())))
         try:
-            message = _cipher(self._ticket).decrypt(sealed, None)
+            message = _cipher(self._key).decrypt(sealed, None)
         except InvalidTag:  # the message's own worker signed pieces that do not fit together
             return None
         self._latest = number
-        self._partial = {key: each for key, each in self._partial.items() if key[0] > number}
+        self._partial = {at: each for at, each in self._partial.items() if at[0] > number}
         return message

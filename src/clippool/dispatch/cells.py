@@ -15,8 +15,9 @@ from clippool.dispatch.leader import Leader
 from clippool.dispatch.lending import Keepers
 from clippool.dispatch.loans import Allowance, Demand
 from clippool.dispatch.operators import Operators
+from clippool.dispatch.pieces import Pieces
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
-from clippool.dispatch.relayed import Answers
+from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
 from clippool.model.backlog import Backlog
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec
@@ -48,6 +49,7 @@ class Cells(Operators):
         self.gate = Gate(port, Credentials(reducer), self._random.getrandbits(64 - GATE_SHIFT))
         self.leaders: dict[str, Leader] = {}  # by task
         self._reducer, self._keepers = reducer, Keepers(port, self._random)
+        self._pieces = Pieces(self.gate)
         self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
         self._failed: set[str] = set()
         port.verdicts.on_change = self._on_verdicts
@@ -86,7 +88,7 @@ class Cells(Operators):
     async def _keep_up(self) -> None:
         while True:
             await asyncio.sleep(UPKEEP_S)
-            now = self._port.now()
+            self._pieces.tidy(now := self._port.now())
             for task, leader in list(self.leaders.items()):
                 is_idle = not leader.jobs and now - leader.heard_at > RETIRE_AFTER_S
                 if is_idle or now - self._early.get(task, now) > UPKEEP_S:
@@ -127,11 +129,20 @@ class Cells(Operators):
             self.gate.on_answers(message)
         elif isinstance(message, Demand):
             self._keepers.hear(sender, message)
-        elif isinstance(message, Allowance):
-            if leader := self.leaders.get(message.task):
+        elif isinstance(message, Peers):
+            self.gate.on_peers(message)
+        elif isinstance(message, Frames):
+            if leader := self._leader_of(message.task):
+                leader.hear(sender, message)
+        elif leader := self.leaders.get(message.task):
+            if isinstance(message, Allowance):
                 leader.on_allowance(message)
-        elif leader := self._leader_of(message.task):
-            leader.hear(sender, message)
+            elif isinstance(message, Carried):
+                self._pieces.add(message, leader.cell.leader_id, self._port.now())
+            else:
+                self._port.send(
+                    sender, relayed.encode(Peers(message.link, leader.cell.peers_of(message.asker)))
+                )
 
     async def on_ask(self, body: bytes) -> bytes:
         question, now = msgspec.msgpack.decode(body, type=_Question), self._port.now()

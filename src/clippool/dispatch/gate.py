@@ -17,10 +17,12 @@ from clippool.cell.interface import GATE_SHIFT, TURN_S
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.port import SchedulingPort
-from clippool.dispatch.relayed import Answers, Frames
+from clippool.dispatch.relayed import Answers, Carried, Frames, Peers, PeersWanted
 from clippool.model.errors import ClippoolError, Malformed
 from clippool.reducer.ingest import Reporters
 from clippool.wire.fleet import FRAME, Hello
+from clippool.wire.parity import Asker, Piece
+from clippool.wire.work import Mailbox
 
 MAX_HELD_FRAMES = 4  # of a worker whose token is being checked. Later ones are dropped
 
@@ -45,6 +47,8 @@ class Worker(Protocol):
         """Its task's leader has moved."""
 
     def refuse(self, error: ClippoolError) -> None: ...
+
+    def take_peers(self, peers: list[Mailbox]) -> None: ...
 
 
 @dataclass(eq=False, slots=True)
@@ -141,14 +145,28 @@ class Gate:
             self._send(frames)
 
     def _send(self, frames: Frames) -> None:
-        if frames.links and (leader := self._places.owner_of(frames.task)):
-            self._port.send(leader, relayed.encode(frames))
+        if frames.links:
+            self._tell_leader(frames)
+
+    def _tell_leader(self, message: Frames | PeersWanted | Carried) -> None:
+        if leader := self._places.owner_of(message.task):
+            self._port.send(leader, relayed.encode(message))
 
     def on_answers(self, answers: Answers) -> None:
         for number, answer in answers.answers:
             if link := self._links.get(number):
                 link.worker.answer(answer)
                 self._gaps_s[link.task] = answers.gap_s
+
+    def ask_peers(self, link: Link, asker: Asker) -> None:
+        self._tell_leader(PeersWanted(link.task, link.number, asker))
+
+    def carry(self, task: str, stamp: Stamp, key: str, piece: Piece) -> None:
+        self._tell_leader(Carried(task, stamp, key, piece))
+
+    def on_peers(self, peers: Peers) -> None:
+        if link := self._links.get(peers.link):
+            link.worker.take_peers(peers.peers)
 
     def on_moved(self) -> None:
         before, self._places = self._places, self._port.places

@@ -5,6 +5,8 @@ import msgspec
 from clippool.cell.interface import TURN_S
 from clippool.dispatch.loans import Allowance, Demand
 from clippool.wire.fleet import Hello
+from clippool.wire.parity import Asker, Piece
+from clippool.wire.work import Mailbox
 
 # A message ends once it has so many, and so does a leader's turn. A longer one could pass for its death.
 MAX_FRAMES, MAX_HELLOS, MAX_BYTES = 5_000, 500, 4 * 2**20
@@ -36,5 +38,25 @@ class Answers(msgspec.Struct, array_like=True, tag=2, gc=False):
     gap_s: float = TURN_S  # between the leader's turns
 
 
+class PeersWanted(msgspec.Struct, array_like=True, tag=12, gc=False):
+    task: str
+    link: int
+    asker: Asker
+
+
+class Peers(msgspec.Struct, array_like=True, tag=13, gc=False):
+    link: int
+    peers: list[Mailbox]
+
+
+class Carried(msgspec.Struct, array_like=True, tag=14, gc=False):
+    """A cut-off worker's piece, with what its token says of it."""
+
+    task: str
+    stamp: tuple[str | None, str, str]
+    key: str
+    piece: Piece
+
+
 encode = msgspec.msgpack.Encoder().encode
-decode = msgspec.msgpack.Decoder(Frames | Answers | Demand | Allowance).decode
+decode = msgspec.msgpack.Decoder(Frames | Answers | Demand | Allowance | PeersWanted | Peers | Carried).decode

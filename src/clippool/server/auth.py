@@ -82,6 +82,18 @@ class Auth:
         """Whether the token with this id still works."""
         return bytes.fromhex(token_id) in self._makers
 
+    def credential_of(self, token_id: str) -> bytes:
+        """Of the token with this id, or b"" if that no longer works."""
+        try:
+            return self._makers.get(bytes.fromhex(token_id), b"")
+        except ValueError:
+            return b""
+
+    def parity_key(self, credential: bytes, nonce: str) -> str:
+        return hmac.digest(self._secret.encode(), b"parity\0" + credential + nonce.encode(), "sha256")[
+            :16
+        ].hex()
+
     def is_team(self, name: str) -> bool:
         """Whether the token with that stamp serves only some teams. One that is not known may have.
 

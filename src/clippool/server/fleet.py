@@ -1,8 +1,10 @@
 """The node's end of a worker's connection, as `wire.gate` describes it."""
 
 import asyncio
+import secrets
 import time
-from typing import NamedTuple, cast
+from contextlib import suppress
+from typing import NamedTuple, TypeVar, cast
 
 import msgspec
 
@@ -14,8 +16,11 @@ from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.routing import Router, problem
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.gate import HEAD, MAX_CHANNELS, MAX_PACKET_BYTES, Kind, packet
+from clippool.wire.parity import Asker, Group, Piece, Ticket
 from clippool.wire.sockets import address_of
-from clippool.wire.work import TaskName
+from clippool.wire.work import Mailbox, TaskName
+
+T = TypeVar("T")
 
 # A connection that sends faster than this is read more slowly. Each packet counts as if it were larger.
 BYTES_PER_S, PACKET_BYTES, BURST_S = 16 * 2**20, 16 * 2**10, 1.0
@@ -56,6 +61,9 @@ class _Channel(NamedTuple):
     def refuse(self, error: ClippoolError) -> None:
         self.connection.refuse(error)
 
+    def take_peers(self, peers: list[Mailbox]) -> None:
+        self.connection.write(packet(Kind.GROUP, self.number, self.connection.group_of(peers)))
+
 
 class FleetConnection(Framed):
     max_frame_bytes = 2**32  # `data_received` checks the real limit, so that it can say why it refuses
@@ -72,7 +80,7 @@ class FleetConnection(Framed):
         """`socket` is the transport below any TLS."""
         super().__init__()
         self._port, self._router, self._credential, self._socket = port, port.router, credential, socket
-        self._stamp = Stamp(caller.team, caller.stamp, token_id(caller.sha256))
+        self._stamp = _stamp_of(caller)
         self._loop, self._is_polled = asyncio.get_running_loop(), is_polled
         self._links: list[Link] = []  # by channel
         self._paid_until = self._ponged_at = 0.0
@@ -157,11 +165,30 @@ class FleetConnection(Framed):
         elif kind == Kind.OPEN and channel == len(self._links) < MAX_CHANNELS:
             task = _task_in(bytes(frame[HEAD.size :]))
             self._links.append(self._port.gate.open(task, self._stamp, _Channel(self, channel)))
+        elif kind == Kind.ASK_PEERS and channel < len(self._links):
+            self._port.gate.ask_peers(self._links[channel], _read(frame, Asker))
+        elif kind == Kind.PIECE and channel < len(self._links):
+            self._carry(self._links[channel], _read(frame, Piece))
         elif kind == Kind.PING:
             self._port.check_fit()
             self.write(packet(Kind.PONG))
         else:
             raise Malformed(f"a packet of kind {kind} cannot come on channel {channel}")
+
+    # Parity
+
+    def group_of(self, peers: list[Mailbox]) -> bytes:
+        ticket = Ticket(self._stamp.token_id, secrets.token_hex(16))
+        key = self._router.auth.parity_key(self._credential, ticket.nonce)
+        return msgspec.msgpack.encode(Group(ticket, key, peers))
+
+    def _carry(self, link: Link, piece: Piece) -> None:
+        """It counts only while its own worker's token works. The peer that brought it is not to blame."""
+        auth = self._router.auth
+        credential = auth.credential_of(piece.ticket.token_id)
+        with suppress(ClippoolError):
+            stamp = _stamp_of(self._port.admit(credential))
+            self._port.gate.carry(link.task, stamp, auth.parity_key(credential, piece.ticket.nonce), piece)
 
     # Writing
 
@@ -181,6 +208,17 @@ class FleetConnection(Framed):
     def resume_writing(self) -> None:
         self._unread_bytes = None
         self._router.unread.release(self._abort)
+
+
+def _stamp_of(caller: Caller) -> Stamp:
+    return Stamp(caller.team, caller.stamp, token_id(caller.sha256))
+
+
+def _read(frame: bytes | memoryview, kind: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(frame[HEAD.size :], type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise Malformed(f"a packet of parity is not valid: {error}") from None
 
 
 def _check_size(size: int) -> None:

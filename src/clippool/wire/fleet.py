@@ -163,6 +163,7 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     rollouts: int | None = None  # of a shard, if not `per_shard`: more in a job of blocks, or 0 if not given
     is_seeded: bool = False
     on_timeout: dict[str, float] | None = None
+    parity: tuple[int, int] | None = None  # its K and M. See `wire.parity`
 
     @property
     def blocks(self) -> Blocks:

@@ -42,6 +42,11 @@ class Kind(IntEnum):
     PONG = 6  # it also comes unasked, while a long packet arrives
     REFUSED = 7  # the body is a problem document. The gate then hangs up
 
+    # Of `wire.parity`, as msgpack
+    ASK_PEERS = 8  # from the worker: an `Asker`
+    GROUP = 9  # the answer
+    PIECE = 10  # from the worker: one that a peer has sent it
+
 
 class Piece(msgspec.Struct, array_like=True, gc=False):
     """Where a proxy passes no upgrade, the connection's bytes go in POSTs to `PATH`, and in their answers.

@@ -6,6 +6,7 @@ import resource
 import signal
 import socket
 from collections.abc import Callable, Sequence
+from contextlib import closing
 
 import msgspec
 
@@ -14,7 +15,7 @@ from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.names import claim_name
-from clippool.worker.parity_peers import address_towards
+from clippool.worker.parity_peers import ParityPeers, address_towards
 from clippool.worker.seated.agent import Worker
 
 MAX_PROCESSES = 512
@@ -53,7 +54,8 @@ async def serve(
     _allow_files(slots)
     words = f"worker {name!r} runs {' and '.join(tasks)} in {slots} slot{'s' * (slots > 1)}"
     link = FleetLink(Access.of(None, None, None))
-    await _run(Worker(link, name, tasks, zone, processes, concurrency, version), words)
+    with closing(await ParityPeers.listen(await _own_address(), parity_port)) as peers:
+        await _run(Worker(link, name, tasks, zone, processes, concurrency, version, peers), words)
 
 
 async def _run(worker: Worker, greeting: str) -> None:

@@ -12,6 +12,7 @@ from random import Random
 
 from clippool.client.fleet_link import FleetLink
 from clippool.wire.work import WorkerInfo
+from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.seated.children import Children
 from clippool.worker.seated.machine import Send, WorkerMachine
 from clippool.worker.seated.printer import Printer
@@ -31,9 +32,11 @@ class Worker:
         processes: int,
         concurrency: int,
         task_version: str | None = None,
+        peers: ParityPeers | None = None,
     ) -> None:
+        self._peers, mailbox = peers, peers.mailbox if peers else None
         info = partial(WorkerInfo, run_id=os.urandom(4).hex(), zone_is_host=zone == socket.gethostname())
-        infos = [info(name, task, zone, processes * concurrency, None, task_version) for task in tasks]
+        infos = [info(name, task, zone, processes * concurrency, mailbox, task_version) for task in tasks]
         self._machine = machine = WorkerMachine(infos, processes, concurrency, Random())
         self._loop, self._link, self._printer = asyncio.get_running_loop(), link, Printer()
         self._children = Children(tasks, concurrency, self._wake, self._printer)
@@ -43,6 +46,9 @@ class Worker:
             )
             for task in tasks
         }
+        if peers:
+            for channel in self._channels.values():
+                peers.serve(channel, name, zone)
         self._ended: asyncio.Future[None] = self._loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at, self._is_woken = math.inf, False
@@ -115,6 +121,13 @@ class Worker:
         for process, events in self._children.events(now):
             self._machine.hear(process, events, now)
 
+    def _tend_peers(self, task: str, now: float) -> None:
+        if self._peers and (code := self._machine.parity(task)):
+            if self._link.is_down:
+                self._peers.share(task, code, partial(self._machine.whole_frame, task, now), now)
+            else:
+                self._peers.regroup(task, code, now)
+
     def _act(self, now: float) -> None:
         self._hear(now)
         if self._machine.frames_at <= now and self._told_at > -math.inf:  # a signal to all comes here too
@@ -124,6 +137,7 @@ class Worker:
         for instruction in self._machine.poll(now):
             if isinstance(instruction, Send):
                 self._channels[instruction.task].send(instruction.frame)
+                self._tend_peers(instruction.task, now)
             else:
                 self._children.obey(instruction)
         if self._machine.has_left:

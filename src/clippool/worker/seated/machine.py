@@ -93,6 +93,13 @@ class WorkerMachine:
         self._uplinks[task].reset(now)
         self.frames_at = min(self.frames_at, now)
 
+    def parity(self, task: str) -> tuple[int, int] | None:
+        return self._uplinks[task].parity()
+
+    def whole_frame(self, task: str, now: float) -> bytes:
+        """For its peers to carry. Call it just after a `poll`."""
+        return self._uplinks[task].whole_frame(now)
+
     def hear(self, process: int, events: list[Event], now: float) -> None:
         """Raises `Invalid` if the first process cannot load the tasks."""
         self._crew.hear(process, events, now)

@@ -21,6 +21,7 @@ from clippool.wire.fleet import (
     Hello,
     Leaving,
 )
+from clippool.wire.parity import ANY_LEADER
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.seated.draw import Draw
 
@@ -47,7 +48,7 @@ class Uplink:
         self.briefs: dict[int, Brief] = {}
         self.leader = self.session = 0
         self.refusal = ""
-        self.is_draining = False
+        self.is_draining = self._has_parity = False
         self.is_answered = False  # in this session, and since the worker began to drain
         self.beat_at = -math.inf
         self.urgent_at = math.inf  # when a frame must go, apart from the beat
@@ -82,7 +83,8 @@ class Uplink:
         while briefs_at < refusal_at:
             job, size = BRIEF.struct.unpack_from(answer, briefs_at)
             briefs_at += BRIEF.size + size
-            self.briefs[job] = _brief_of(answer[briefs_at - size : briefs_at])
+            brief = self.briefs[job] = _brief_of(answer[briefs_at - size : briefs_at])
+            self._has_parity |= bool(brief.parity)
         return ORDER.struct.iter_unpack(answer[ANSWER.size : text_at]), answer[text_at : text_at + sizes[0]]
 
     def _begin_session(self, leader: int, now: float) -> None:
@@ -92,6 +94,20 @@ class Uplink:
         self.leader, self.session = leader, self.session + 1
         self._sent, self._heard, self.is_answered = 0, 0, False
         self.untold = {seat: one for seat, one in self.seats.items() if one.end or one.started_at is not None}
+
+    def parity(self) -> tuple[int, int] | None:
+        """The K and M of the widest code among its seats' jobs."""
+        if not self._has_parity:
+            return None
+        codes = {draw.brief.parity for draw in self.seats.values() if draw.brief.parity}
+        self._has_parity = bool(codes)
+        return max(sorted(codes), key=sum, default=None)
+
+    def whole_frame(self, now: float) -> bytes:
+        """A session of one frame, as `wire.parity` has it. The next frame names no leader."""
+        self._begin_session(ANY_LEADER, now)
+        frame, self.leader = self.frames(now, 0)[0], 0
+        return frame
 
     def forget(self, seat: int) -> Draw | None:
         self.untold.pop(seat, None)
