@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage, merged
+from clippool.model.job import Failure
 from clippool.model.note import Note
 from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
 from clippool.model.rollouts import ReportedRollout
@@ -87,6 +88,12 @@ def test_a_shard_of_no_size_is_a_rerun():
     entry = replace(ENTRY, stored=StoredSpec.of(replace(SPEC, rollouts_per_shard=None), 13))
     job = replayed(noted(replace(RUNNING, end=2**31 - 1)), entry=entry)
     assert have_failed(failed_before(entry, job.note()), 3).tolist() == [False, True, False]
+
+
+def test_so_is_one_that_had_failed_unless_a_checkpoint_says_what_it_lost():
+    failures = AddNote(1, KEY, Note(failures=[Failure(shard, "raised", "w") for shard in (0, 1)]))
+    job = replayed(failures, noted(losses=[PREEMPTED]))
+    assert have_failed(failed_before(ENTRY, job.note()), 3).tolist() == [True, False, False]
 
 
 def test_a_score_that_was_held_back_counts():

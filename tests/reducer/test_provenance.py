@@ -8,8 +8,6 @@ import pytest
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
-from clippool.model.job import Failure
-from clippool.model.note import Note
 from clippool.model.provenance import (
     RETRIED,
     LostDraw,
@@ -178,30 +176,6 @@ def test_the_provenance_of_closed_jobs_is_forgotten(monkeypatch):
         ]
 
     monkeypatch.setattr(names, "MIN_BYTES_TO_PRUNE", 1)
-    run(scenario)
-
-
-def test_a_task_job_takes_only_the_shards_that_its_from_job_left_failed_for_reruns():
-    async def scenario(world):
-        async def call(work):
-            return await world.call(work, "n1/0")
-
-        async def save(job, shard):
-            row = packed().pack(key_of(job), shard, 2, 0, 0, 0, 0.5, math.inf, 4)
-            await call(lambda reducer: reducer.ingest.save(Provenance("w", lost=()), row, (), assigned=True))
-
-        spec = {"shards": 3, "deadline_s": 600, "task": "a:b", "rollouts_per_shard": 4}
-        await call(lambda reducer: reducer.jobs.submit("job", Submission.of(Spec(**spec))))
-        failures = Note(failures=[Failure(shard, "raised", "w") for shard in (0, 1)])
-        await call(lambda reducer: reducer.jobs.note(key_of("job"), failures))
-        await save("job", 0)  # the scheduler saw this one through, and listed what it lost
-        await call(lambda reducer: reducer.jobs.cancel("job"))
-        await call(lambda reducer: reducer.jobs.submit("new", Submission.of(Spec(from_job="job", **spec))))
-        for shard in 1, 2:
-            await save("new", shard)
-        result = (await call(lambda reducer: reducer.jobs.wait("new", 3))).job.result
-        assert (result.redrawn, list(result.flags["redrawn"])) == ({"retried": 4}, [1])
-
     run(scenario)
 
 
