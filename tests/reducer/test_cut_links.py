@@ -1,4 +1,4 @@
-"""A link that is down moves nothing. `tests/seeded/cells/histories.py` has its effect on scheduling."""
+"""A link that is down moves nothing. `tests/seeded/tasks/histories.py` has its effect on scheduling."""
 
 import asyncio
 

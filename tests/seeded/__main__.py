@@ -1,7 +1,7 @@
 """Run many schedules, or replay one.
 
 python -m tests.seeded --count 10000
-python -m tests.seeded --replay 4711
+python -m tests.seeded --kind singles --replay 4711
 """
 
 import argparse
@@ -12,17 +12,26 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from functools import partial
 
-from tests.seeded.cells import planted as in_cells
-from tests.seeded.cells.histories import HISTORIES
-from tests.seeded.cells.schedule import CellSchedule
 from tests.seeded.holding import Holding
 from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS
-from tests.seeded.schedule import run_schedule
+from tests.seeded.schedule import Schedule, run_schedule
 from tests.seeded.singles import SinglesSchedule
+from tests.seeded.tasks import planted as in_tasks
+from tests.seeded.tasks.histories import HISTORIES
+from tests.seeded.tasks.schedule import TaskSchedule
 from tests.seeded.zones import ResizingSchedule, ZonesSchedule
 
-ALL_BUGS = BUGS | in_cells.BUGS
+ALL_BUGS = BUGS | in_tasks.BUGS
+KINDS = {
+    "tasks": TaskSchedule,
+    "reports": Schedule,
+    "singles": SinglesSchedule,
+    "holding": Holding,
+    "zones": ZonesSchedule,
+    "resizing": ResizingSchedule,
+    **HISTORIES,
+}
 
 
 def plant(bug):
@@ -44,20 +53,10 @@ def main():
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--replay", type=int, metavar="SEED", help="print every event of one schedule")
     parser.add_argument("--plant", choices=ALL_BUGS, metavar="BUG", help=f"one of {', '.join(ALL_BUGS)}")
+    parser.add_argument("--kind", choices=KINDS, default="tasks", metavar="KIND", help=", ".join(KINDS))
     parser.add_argument("--goals", action="store_true", help="most jobs may stop early")
-    parser.add_argument("--singles", action="store_true", help="teams report single rollouts")
-    parser.add_argument("--zones", action="store_true", help="the nodes have zones, which fail whole")
-    parser.add_argument(
-        "--resizing", action="store_true", help="zones fail while the replicas change in number"
-    )
-    parser.add_argument("--holding", action="store_true", help="senders hold reports while jobs close")
-    parser.add_argument("--cells", action="store_true", help="cells schedule the jobs, on real workers")
-    parser.add_argument("--history", choices=HISTORIES, help="a scripted schedule of cells")
     args = parser.parse_args()
-    kind = SinglesSchedule if args.singles else ZonesSchedule if args.zones else None
-    kind = Holding if args.holding else kind
-    kind = ResizingSchedule if args.resizing else kind
-    kind = CellSchedule if args.cells else HISTORIES.get(args.history, kind)
+    kind = KINDS[args.kind]
     if args.replay is not None:
         with plant(args.plant):
             run_schedule(args.replay, print, args.goals, kind)

@@ -1,4 +1,4 @@
-"""A failing seed replays with `python -m tests.seeded --replay SEED`."""
+"""A failing seed replays with `python -m tests.seeded --kind reports --replay SEED`."""
 
 import os
 import subprocess
@@ -22,7 +22,7 @@ def test_every_promise_holds(first):
         try:
             totals += run_schedule(seed)
         except Violation as violation:
-            violation.add_note(f"replay it with: python -m tests.seeded --replay {seed}")
+            violation.add_note(f"replay it with: python -m tests.seeded --kind reports --replay {seed}")
             raise
     assert all(totals[f"jobs {status}"] for status in ("final", "incomplete", "cancelled"))
     assert totals["fault: power loss"] and totals["redos"] and totals["map versions with a move"]
@@ -39,7 +39,7 @@ def test_no_fault_changes_where_a_job_stops(first):
 @pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, 3 * SEEDS_PER_TEST, SEEDS_PER_TEST))
 def test_every_saved_rollout_counts_once(first):
-    """Replay these with `--singles`. If one of the events never came up, more schedules run until it has."""
+    """Replay these with `--kind singles`. If an event never came up, more schedules run until it has."""
     events = "rollouts voided", "rollouts taken over", "partial shards counted"
     seeds = range(first, first + SEEDS_PER_TEST)
     totals = sum((run_schedule(seed, kind=SinglesSchedule) for seed in seeds), Counter())

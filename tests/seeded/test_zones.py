@@ -1,4 +1,4 @@
-"""A failing seed replays with `python -m tests.seeded --zones --replay SEED`, or with `--resizing`."""
+"""A failing seed replays with `python -m tests.seeded --kind zones --replay SEED`, or `--kind resizing`."""
 
 from collections import Counter
 

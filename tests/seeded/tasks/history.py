@@ -9,19 +9,19 @@ from msgspec.structs import replace
 
 from clippool.model.cluster import Membership
 from clippool.model.draws import Stage
-from tests.seeded.cells.rows import rows_of
-from tests.seeded.cells.schedule import CellSchedule
-from tests.seeded.cells.workers import TASKS
 from tests.seeded.costs import Costs
 from tests.seeded.fakes import Network, kind_of
 from tests.seeded.loop import Violation
+from tests.seeded.tasks.rows import rows_of
+from tests.seeded.tasks.schedule import TaskSchedule
+from tests.seeded.tasks.workers import TASKS
 from tests.seeded.world import Machine
 
 TASK = TASKS[0]
 WAIT_S, GLANCE_S = 60, 0.005
 
 
-class History(CellSchedule):
+class History(TaskSchedule):
     nodes = 3
 
     def __init__(self, world, goals):

@@ -4,6 +4,7 @@ Each also asserts that its events really happened, in `expect`. Jobs are led by 
 """
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
@@ -12,9 +13,9 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
 from clippool.protocol.placement.partitions import node_of
-from tests.seeded.cells.history import TASK, History
-from tests.seeded.cells.nodes import leaders_of
 from tests.seeded.fakes import Weather
+from tests.seeded.tasks.history import TASK, History
+from tests.seeded.tasks.nodes import leaders_of
 
 GOSSIP = "Fingerprints", "Reconcile"
 SYNC_S = 0.02  # for a write to reach its disk
@@ -389,6 +390,33 @@ class LastRolloutHangsPastTheDeadline(History):
 
 class LastRolloutHangsPastTheDeadlineAndIsNeeded(LastRolloutHangsPastTheDeadline):
     min_coverage, status = 0.95, "incomplete"
+
+
+class LiarIsConvicted(History):
+    async def unfold(self):
+        await self.begin(5, 0.2, shards=100, slots=8, close="hold")
+        (liar := self.workers[0]).lie = 0.0
+        reducers = [one.reducer for one in self._world.processes.values()]
+        await self.until(lambda: all(one.replica.rulings.verdicts for one in reducers))
+        self._oracle.convictions[liar.name] = self._world.now
+        await self.until(lambda: all(run.forgotten_at < math.inf for run in self.story.runs.values()))
+        await asyncio.sleep(1)
+        await self._teams.close(self.story)
+
+    def expect(self, rows):
+        assert self.story.closed.job.result.convicted_workers == [self.workers[0].name]
+
+
+class JobStopsAtItsGoalAcrossATakeover(History):
+    async def unfold(self):
+        await self.begin(3, 0.5, shards=200, stop={"half_width": 0.15})
+        self.power_off("n0")
+        await asyncio.sleep(3)
+        self.power_on("n0")
+
+    def expect(self, rows):
+        assert self.story.closed.job.result.closed_by == "stopped"
+        assert len({row.rollout for row in rows}) < self.story.rollouts / 2
 
 
 HISTORIES = {name: one for name, one in globals().items() if History in getattr(one, "__mro__", ())[1:]}

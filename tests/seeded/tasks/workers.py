@@ -11,14 +11,16 @@ from clippool.model.spec import key_of
 from clippool.wire.fleet import Happened
 from clippool.wire.work import WorkerInfo
 from clippool.worker.seated.messages import Ended
-from tests.seeded.cells.connection import stay_connected
-from tests.seeded.cells.truth import Run, Spells
 from tests.seeded.fakes import Weather
 from tests.seeded.loop import Loop
+from tests.seeded.tasks.connection import stay_connected
+from tests.seeded.tasks.truth import Run, Spells
 from tests.worker.seated.virtual import VirtualWorker
+from tests.worker.seated.virtual_shards import VirtualShardWorker
 
 TASKS = "evaluation:play", "evaluation:grade"
 ZONES, MAX_REDUCERS = 3, 12
+FORMS = "rollout", "generator", "list"
 SPARE = "spare"
 MISHAPS = "error", "error", "hang", "retry_later", "no_score"
 HANG_S = 6, 6, 6, 12, 12, 70
@@ -32,7 +34,7 @@ def _score(random):
 class Worker:
     """One run of one worker."""
 
-    def __init__(self, fleet, name, tasks, team, zone, shape, slowness, gate):
+    def __init__(self, fleet, name, tasks, team, zone, shape, slowness, gate, form):
         self._fleet, self._world, self._oracle = fleet, (world := fleet.world), fleet.oracle
         self.name, self.tasks, self.team, self.zone = name, tasks, team, zone
         self.shape, self.slowness = shape, slowness  # the first is its processes, and the slots of each
@@ -40,12 +42,17 @@ class Worker:
         self.troubles, self.died_at = Spells(world), math.inf
         self.is_broken = False  # so that all its draws fail
         self.hangs_from = math.inf  # so many of its draws end
+        self.form, self.lie, self.has_lied = form, None, False  # `lie` is given in place of each score
         self.held_up = None  # while it is a list, answers are put there in place of arriving
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e4))
         run_id, slots = f"{world.random.getrandbits(32):x}", math.prod(shape)
-        self.key = Runner(name, team or "", "", run_id, "code").key
+        self.key = Runner(name, team or "", "", run_id, "code", runs_shards=form != "rollout").key
         infos = [WorkerInfo(name, task, zone, slots, run_id=run_id, zone_is_host=False) for task in tasks]
-        self._virtual = VirtualWorker(infos, *shape, Random(world.random.getrandbits(64)), self._behave)
+        random = Random(world.random.getrandbits(64))
+        if form == "rollout":
+            self._virtual = VirtualWorker(infos, *shape, random, self._behave)
+        else:
+            self._virtual = VirtualShardWorker(infos, slots, form, random, self._behave)
         self._machine, self._timer, self._seen = self._virtual.machine, None, 0
         self._runs = {}  # by the id of their grants
         self.loop.call_soon(self._step)
@@ -110,9 +117,11 @@ class Worker:
         return next(id for id, run in self._runs.items() if (run.story.id, run.rollout, run.draw) == named)
 
     def _behave(self, brief, grant):
-        random, story = self._world.random, self._runs[grant.id].story
+        random, story = self._world.random, self._oracle.stories[key_of(brief.id)]
         seconds = min(random.expovariate(1), 4) * story.mean_s * self.slowness
         end = Ended(0, 0, Happened.SCORED, [_score(random) for _ in brief.metrics or [""]])
+        if self.lie is not None:
+            end.scores, self.has_lied = [self.lie] * len(end.scores), True
         mishap = random.choice(MISHAPS) if random.random() < self._fleet.mishaps else None
         if self.is_broken or self._fleet.is_out:
             mishap, seconds = "error", seconds / 10
@@ -151,6 +160,7 @@ class Fleet:
         self.world, self.oracle, self._random = world, oracle, world.random
         self.tasks = TASKS[: self._random.choice((1, 1, 2))]
         self.mishaps = self._random.choice((0, 0, 0.03, 0.2))  # the share of draws that go wrong
+        self.forms = self._random.choice((FORMS[:1], FORMS[:1], FORMS[1:2], FORMS[2:], FORMS))
         self.is_out = False  # so that all draws fail
         self.workers = oracle.workers
 
@@ -158,23 +168,26 @@ class Fleet:
     def living(self):
         return [one for one in self.workers.values() if one.loop.alive]
 
-    def add(self, name=None, tasks=None, team=None, zone=None, shape=None, slowness=1, gate=None):
+    def add(
+        self, name=None, tasks=None, team=None, zone=None, shape=None, slowness=1, gate=None, form="rollout"
+    ):
         """`gate` is the place, among all reducers, of the one that it calls first."""
         random, count = self._random, len(self.workers)
         shape = shape or (random.choice((1, 1, 2)), random.choice((1, 3, 6)))
         zone = zone or f"zone{count % ZONES}"
         gate = random.randrange(MAX_REDUCERS) if gate is None else gate
-        worker = Worker(self, name or f"w{count}", tasks or self.tasks, team, zone, shape, slowness, gate)
+        worker = Worker(
+            self, name or f"w{count}", tasks or self.tasks, team, zone, shape, slowness, gate, form
+        )
         self.workers[worker.key] = worker
-        self.world.trace(f"{worker.name} starts: {worker.tasks} {team} {zone} {shape} {slowness}")
+        self.world.trace(f"{worker.name} starts: {worker.tasks} {team} {zone} {shape} {slowness} {form}")
         return worker
 
     def add_any(self):
         random = self._random
         tasks = random.choice((self.tasks, [random.choice(self.tasks)]))
-        return self.add(
-            None, tasks, random.choice((*[None] * 5, "red")), slowness=random.choice((*[1] * 9, 6))
-        )
+        team, slowness = random.choice((*[None] * 5, "red")), random.choice((*[1] * 9, 6))
+        return self.add(None, tasks, team, slowness=slowness, form=random.choice(self.forms))
 
     def add_spare(self):
         """It finishes what is left once the faults are over. No redo or ban names it."""
@@ -184,4 +197,4 @@ class Fleet:
         return self._random.choice([one.name for one in self.workers.values() if one.name != SPARE])
 
     def restart(self, old):
-        return self.add(old.name, old.tasks, old.team, old.zone, old.shape, old.slowness)
+        return self.add(old.name, old.tasks, old.team, old.zone, old.shape, old.slowness, form=old.form)

@@ -1,14 +1,14 @@
-"""Real workers, gates, leaders and replicas together. `python -m tests.seeded --cells` runs more seeds."""
+"""Real workers, gates, leaders and replicas together. `python -m tests.seeded` runs more seeds."""
 
 import re
 
 import pytest
 
-from tests.seeded.cells import histories
-from tests.seeded.cells.planted import BUGS
-from tests.seeded.cells.schedule import CellSchedule
 from tests.seeded.loop import Violation
 from tests.seeded.schedule import run_schedule
+from tests.seeded.tasks import histories
+from tests.seeded.tasks.planted import BUGS
+from tests.seeded.tasks.schedule import TaskSchedule
 
 pytestmark = pytest.mark.slow
 
@@ -27,16 +27,26 @@ SHOWN_BY = {
     "ages_a_draw_until_it_is_given_up": histories.WorkerReturnsAfterItWasGivenUp,
     "says_over_too_early": histories.TwoLeadersAlternate,
     "gives_a_new_leaders_workers_no_lease": histories.GrantArrivesAfterItsDenial,
+    "never_gives_up_on_a_dead_worker": histories.ZoneTakesTheLeaderAndWorkers,
+    "counts_a_trial": histories.WorkerReturnsAfterItWasGivenUp,
+    "keeps_a_convicts_scores": histories.LiarIsConvicted,
+    "understates_the_bound": histories.TwoLeadersAlternate,
 }
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
-def test_cells_keep_their_promises_under_random_faults(seed):
-    assert run_schedule(seed, kind=CellSchedule)["results checked"]
+def test_every_promise_holds_under_random_faults(seed):
+    assert run_schedule(seed, kind=TaskSchedule)["results checked"]
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_no_fault_changes_where_a_job_stops(seed):
+    """Replay these with `--goals`."""
+    assert run_schedule(seed, goals=True, kind=TaskSchedule)["results checked"]
 
 
 @pytest.mark.parametrize("name", [name for name in histories.HISTORIES if name not in KNOWN_ISSUES])
-def test_cells_keep_their_promises_in_a_history(name):
+def test_every_promise_holds_in_a_history(name):
     assert run_schedule(1, kind=histories.HISTORIES[name])["results checked"]
 
 

@@ -8,9 +8,9 @@ import numpy as np
 from clippool.model.draws import Stage, job_token
 from clippool.model.spec import key_of
 from clippool.protocol.reports.redone import shards_of
-from tests.seeded.cells.truth import DrawnStory, Spells, Verdict, Voiding
 from tests.seeded.housekeeping import DeletionOracle
 from tests.seeded.story import require
+from tests.seeded.tasks.truth import DrawnStory, Spells, Verdict, Voiding
 
 
 class DrawOracle(DeletionOracle):
@@ -18,12 +18,17 @@ class DrawOracle(DeletionOracle):
         super().__init__(world)
         self.workers = {}  # by the key of their `Runner`
         self.bans = {}  # by worker's name: when it was first asked for, and when it was confirmed
+        self.convictions = {}  # by worker's name: when every replica had it, if a script has noted that
         self.muddles = Spells(world)  # in which a sound gate and a sound leader may not hear each other
         self._by_token = {}
 
     def add(self, job_id, submission, forerunner=None):
         story = self.stories[key_of(job_id)] = DrawnStory(job_id, submission, self._world.now, forerunner)
         return story
+
+    @property
+    def liars(self):
+        return {one.name for one in self.workers.values() if one.has_lied}
 
     # The jobs' registers
 
@@ -41,7 +46,7 @@ class DrawOracle(DeletionOracle):
             require(not (shards or workers), "wrong redo", story, "voids draws that nobody named")
             return
         require(redo.request not in [one.request for one in story.redone], "wrong redo", story, "is repeated")
-        asked, named = story.redo_requests.get(redo.request, ([], workers & self.bans.keys()))
+        asked, named = story.redo_requests.get(redo.request, ([], workers & (self.bans.keys() | self.liars)))
         require(shards == set(asked) and workers == set(named), "wrong redo", story, redo)
         story.redone.append(Voiding(redo.request, shards, workers, self._world.now))
 

@@ -1,31 +1,32 @@
-"""One schedule of jobs that cells run: faults strike, then all is calm, and every result is checked."""
+"""One schedule of jobs with a task: faults strike, then all is calm, and every result is checked."""
 
 import asyncio
 
 from clippool.protocol.reports.values import Closed
-from tests.seeded.cells import nodes
-from tests.seeded.cells.faults import CellFaults
-from tests.seeded.cells.oracle import DrawOracle
-from tests.seeded.cells.results import check_result
-from tests.seeded.cells.teams import Teams
-from tests.seeded.cells.workers import Fleet
 from tests.seeded.loop import Violation
 from tests.seeded.schedule import SETTLE_S, Schedule
 from tests.seeded.story import require
+from tests.seeded.tasks import nodes
+from tests.seeded.tasks.faults import TaskFaults
+from tests.seeded.tasks.figures import check_pooling
+from tests.seeded.tasks.oracle import DrawOracle
+from tests.seeded.tasks.results import check_result
+from tests.seeded.tasks.teams import Teams
+from tests.seeded.tasks.workers import Fleet
 
 WATCH_S, MAX_S = 0.25, 300
 FINISH_S = 200  # a hang, a lease for forgotten ages, and the work of all jobs
 
 
-class CellSchedule(Schedule):
+class TaskSchedule(Schedule):
     """A named history is a subclass with its own `unfold`."""
 
-    def __init__(self, world, _goals):
+    def __init__(self, world, goals):
         world.serve, world.believed_leaders = nodes.serve, {}
         self._world, self._oracle = world, DrawOracle(world)
         self._fleet = Fleet(world, self._oracle)
-        self._teams = Teams(world, self._oracle, self._fleet)
-        self._faults = CellFaults(world, self._oracle, self._fleet)
+        self._teams = Teams(world, self._oracle, self._fleet, goals)
+        self._faults = TaskFaults(world, self._oracle, self._fleet)
 
     async def unfold(self):
         random = self._world.random
@@ -50,6 +51,7 @@ class CellSchedule(Schedule):
         for story in self._oracle.stories.values():
             if story.reading and not any(one.is_forfeit for one in _lineage(story)):
                 check_result(story, self._oracle, world.counts)
+                check_pooling(story, world.counts)
                 world.counts["results checked"] += 1
 
     async def _watch(self):

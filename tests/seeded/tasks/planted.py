@@ -1,21 +1,26 @@
-"""Mistakes in the path of a draw, planted one at a time to show that the schedules of cells find them."""
+"""Mistakes in the path of a draw, planted one at a time to show that the schedules find them."""
 
 from functools import partial
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 
-from clippool.cell import ending, loading, matching
+from clippool.cell import ending, loading, matching, silence
 from clippool.cell.cell import Cell
 from clippool.cell.journal import Journal
 from clippool.cell.tables import ALL_SAVED
+from clippool.cell.trials import FIRST_TRIAL
 from clippool.model.draws import Stage
+from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.draws import intake
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading
+from clippool.protocol.job import outcome
 from clippool.protocol.reports import drawn, drawn_cells, drawn_fold
 from clippool.wire.fleet import Do
 from tests.seeded.planted import Bug
+from tests.seeded.tasks.truth import Run
 
 BUGS = {}
 
@@ -113,3 +118,24 @@ def gives_a_new_leaders_workers_no_lease(real, state, *args):
     workers = real(state, *args)
     state.workers.listened_s[workers] = state.returned_s = -1000
     return workers
+
+
+@planted(silence.Silence, "_expire", "stuck")
+def never_gives_up_on_a_dead_worker(real, *args):
+    pass
+
+
+@planted(Run, "__init__", "wrong score")
+def counts_a_trial(real, run, story, rollout, draw, *rest):
+    """Workers take each rerun for a trial, and yet it is heard as a rerun."""
+    real(run, story, rollout, draw + FIRST_TRIAL * (0 < draw < FIRST_TRIAL), *rest)
+
+
+@planted(Replica, "enforce_verdicts", "convicted worker counts")
+def keeps_a_convicts_scores(real, *args):
+    pass
+
+
+@planted(outcome, "_pooled", "past the bound|wrong estimate")
+def understates_the_bound(real, *args):
+    return replace(real(*args), clip_bound=1e-6)

@@ -4,14 +4,17 @@ import asyncio
 import math
 
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError, Conflict, Deleted, Invalid, NotFound, Unavailable
+from clippool.model.errors import ClippoolError, Conflict, Deleted, Expired, Invalid, NotFound, Unavailable
 from clippool.model.fleet import WorkerChoice
+from clippool.model.report import packed
 from clippool.model.submission import Submission
+from clippool.protocol.job.outcome import without_unused
 from clippool.protocol.reports.values import Closed
 from clippool.reducer.jobs import place_of
-from tests.seeded.cells.truth import Reading
+from clippool.server.explaining import counted_reports
 from tests.seeded.story import require
-from tests.seeded.teams import METRICS
+from tests.seeded.tasks.truth import Reading
+from tests.seeded.teams import ANY_WIDTH, METRICS
 
 LONG_S = 1000
 RETRY_S = 0.2
@@ -20,9 +23,9 @@ RESUMED_SHARE, DELETED_SHARE = 0.8, 0.15
 
 
 class Teams:
-    def __init__(self, world, oracle, fleet):
+    def __init__(self, world, oracle, fleet, goals):
         self._world, self._oracle, self._fleet, self._random = world, oracle, fleet, world.random
-        self._tasks = []
+        self._tasks, self._goals_share = [], 0.8 if goals else 0.1
 
     def spawn(self, work):
         self._tasks.append(self._world.spawn(work))
@@ -44,7 +47,7 @@ class Teams:
             "rollouts_per_shard": random.choice((2, 5, 12)),
             "deadline_s": random.choice((LONG_S, LONG_S, random.uniform(0.3, length_s / 2))),
             "min_coverage": random.choice((0.3, 0.9, 1)),
-            "redundancy": random.choice(("none", "hedge")),
+            "redundancy": random.choice(("none", "none", "hedge", "hedge", "replicate:2", "parity:2+1")),
             "priority": random.choice((0, 0, 5)),
             "max_attempts": random.choice((1, 3, 3)),
         }
@@ -54,6 +57,10 @@ class Teams:
             ({}, {"rollout_timeout_s": 4}, {"rollout_timeout_s": 4, "score_on_timeout": 0.0})
         )
         spec |= random.choice(({}, {}, {}, {"max_running": 3}))
+        if "parity" not in spec["redundancy"] and random.random() < self._goals_share:
+            spec["stop"] = {"half_width": random.choice((ANY_WIDTH, 0.4, 0.3))}
+        elif spec["shards"] > 1 and random.random() < 0.3:
+            spec["groups"] = {"first": [0], "rest": [[1, spec["shards"] - 1]]}
         story = await self.submit(spec, random.choice((0.1, 0.3, 1)), random.choice((None, "red", "blue")))
         await self._follow(story, calm_at)
 
@@ -62,13 +69,15 @@ class Teams:
         for action, chance in CHANGES:
             if random.random() < chance:
                 self.spawn(self._later(left_s * random.random() ** 3, getattr(self, action), story))
-        self.spawn(self._later(left_s * random.random(), self.read, story))
+        for action in self.read, self._inspect, self._report:
+            self.spawn(self._later(left_s * random.random(), action, story))
         while not story.reading and self._world.now < calm_at:
             await asyncio.sleep(RETRY_S)
         if story.reading and story.closed.job.status != "final" and random.random() < RESUMED_SHARE:
             names = sorted({one.worker for one in story.reading.counted if one.uri})
             without = [random.choice(names)] if names and random.random() < 0.3 else None
-            self.spawn(self._follow(await self.resume(story, without), calm_at))
+            afresh = random.choice((None, None, None, [0]))
+            self.spawn(self._follow(await self.resume(story, without, afresh), calm_at))
         if story.reading and random.random() < DELETED_SHARE:
             await self.delete(story)
 
@@ -97,8 +106,9 @@ class Teams:
         self._world.spawn(self._fetch(story))
         return story
 
-    async def resume(self, old, without=None):
+    async def resume(self, old, without=None, afresh=None):
         spec = old.asked_for | {"from_job": old.id, "deadline_s": LONG_S, "without_workers": without}
+        spec["without_shards"] = afresh
         return await self.submit(spec, old.mean_s, old.owner, old)
 
     async def _fetch(self, story):
@@ -111,7 +121,9 @@ class Teams:
             closed = await reducer.reading.with_reports(story.id)
             require(closed.body == story.closed.body, "changed result", story, closed.body)
             listing = await reducer.rollouts.listing(story.id)
-            return Reading((await reducer.jobs.stored(closed)).draws, listing.counted())
+            folds = without_unused(closed, await reducer.jobs.counted(closed))
+            reports = list(counted_reports(closed.spec, folds, 0, closed.spec.shards))
+            return Reading((await reducer.jobs.stored(closed)).draws, listing.counted(), reports)
 
         outcome = await self._ask(story, read, (ClippoolError,) * story.may_lose_counted, name)
         return outcome if isinstance(outcome, Reading) else None
@@ -126,6 +138,19 @@ class Teams:
             return view
 
         return await self._ask(story, read)
+
+    async def _inspect(self, story):
+        shard, allowed = self._random.randrange(story.spec.shards), (Conflict, Expired)
+        await self._ask(story, lambda reducer: reducer.reading.explain(story.id, shard), allowed)
+        peek = await self._ask(story, lambda reducer: reducer.reading.peek(story.id), allowed)
+        require(story.closed or not isinstance(peek, Conflict), "wrong status", story, peek)
+
+    async def _report(self, story):
+        """Only a worker that was granted a draw may give its score."""
+        names = story.spec.metric_names
+        row = packed(len(names) or 1).pack(story.key, 0, 0, 0, 0, 0, *(0.5, 50.0, 1) * (len(names) or 1))
+        receipt = await self._ask(story, lambda reducer: reducer.ingest.save("a team", row, names))
+        require(getattr(receipt, "refused", True), "wrong receipt", story, "took a team's report")
 
     def _note(self, story, action):
         self._world.trace(f"team: {action} {story.id}")
@@ -157,7 +182,8 @@ class Teams:
             story, lambda reducer: reducer.jobs.redo(story.id, shards, workers, request), (Conflict, Invalid)
         )
         is_done = request in [one.request for one in story.redone]
-        is_right = isinstance(answer, Deleted | NotFound) or is_done != isinstance(answer, Conflict)
+        is_gone = "delete" in story.asked and isinstance(answer, ClippoolError)  # with its list of redos
+        is_right = is_gone or is_done != isinstance(answer, Conflict)
         require(is_right, "changed redo", story, answer)
 
     async def ban(self, story, name=None):

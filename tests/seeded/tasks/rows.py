@@ -66,7 +66,12 @@ def check_rows(story, rows, oracle, counts):
             if row.stage == Stage.LOST and not row.is_void:
                 counts[f"lost as {row.cause.name.lower()}"] += 1
                 _check_loss(story, row, oracle)
-            if not row.is_void and row.run and row.run.begun and row.worker.name not in oracle.bans:
+            if (
+                not row.is_void
+                and row.run
+                and row.run.begun
+                and row.worker.name not in {*oracle.bans, *oracle.liars}
+            ):
                 _check_age_is_fair(story, row, [one for one in rows if one.worker is row.worker and one.run])
 
 
@@ -98,12 +103,14 @@ def _check_score(story, row, same_rollout):
     if row.cause:
         declared = {Cause.ERROR: spec.score_on_error, Cause.TIMEOUT: spec.score_on_timeout}.get(row.cause)
         has_failed = run.ended_as(Happened.FAILED) and run.begun.end.cause == row.cause
+        has_failed |= run.is_misfit and row.cause == Cause.ERROR
         is_true = declared is not None and declared in row.scores and (has_failed or _has_hung(story, row))
         require(is_true, "wrong score", story, f"{row} has a declared score")
         return
     is_true = run.ended_as(Happened.SCORED) and run.begun.end.scores == row.scores
     require(is_true, "wrong score", story, f"{row} has {row.scores}")
-    require(row.uri == f"{story.id}/{row.rollout}/{row.draw}", "wrong uri", story, f"{row} has {row.uri!r}")
+    uri = f"{story.id}/{row.rollout}/{row.draw}" * (row.worker.form == "rollout")
+    require(row.uri == uri, "wrong uri", story, f"{row} has {row.uri!r}")
     is_timed = math.isclose(row.seconds, run.ran_s(math.inf), abs_tol=SLACK_S)
     require(is_timed, "wrong length", story, f"{row} ran {run.ran_s(math.inf):.3f} s")
 
@@ -150,22 +157,38 @@ def _check_loss(story, row, oracle):
     window = verdict.at - LOOK_BACK_S, verdict.at
     reasons = (
         _was_told(row, verdict) or _has_hung(story, row),
+        row.run and row.run.is_misfit,
         worker.died_at <= verdict.at,
+        _was_needless(story, row, verdict),
+        worker.name in story.closed.job.result.convicted_workers or worker.has_lied,
         worker.troubles.seconds(*window) + oracle.muddles.seconds(*window) >= UNREACHED_S,
         oracle.bans.get(worker.name, [math.inf])[0] <= verdict.at,
     )
     require(any(reasons), "living worker given up", story, f"{row} on {worker.name} at {verdict.at:.3f}")
 
 
+def _was_needless(story, row, verdict):
+    """A copy is stopped once an earlier draw of its rollout is scored. Its age would tell of that score."""
+    earlier = (one for draw in range(row.draw) for one in story.verdicts.get((row.rollout, draw), ()))
+    is_scored = verdict and any(one.stage == Stage.SCORED and one.at <= verdict.at for one in earlier)
+    return is_scored and row.seconds <= MIN_AGE_S + SLACK_S
+
+
 def _check_age_is_fair(story, row, same_worker):
     """An age is a time by which its worker's scores were heard, and the last such time."""
     verdict = _verdict_on(story, row)
     is_unknown = math.isnan(row.seconds) or row.cause == Cause.UNACCOUNTED
-    if is_unknown or _was_told(row, verdict) or (verdict and verdict.is_scaled):
+    if (
+        is_unknown
+        or _was_told(row, verdict)
+        or row.run.is_misfit
+        or _was_needless(story, row, verdict)
+        or (verdict and verdict.is_scaled)
+    ):
         return
     heard_at = row.run.started_at + row.seconds
     for other in same_worker:
-        if other is row or other.is_void or not other.run.ended_as(Happened.SCORED):
+        if other is row or other.is_void or not other.run.ended_as(Happened.SCORED) or other.run.is_misfit:
             continue
         if other.run.ended_at < heard_at - SLACK_S and row.seconds > MIN_AGE_S + SLACK_S:
             is_heard = other.stage == Stage.SCORED or _was_given_up_first(story, other, verdict)

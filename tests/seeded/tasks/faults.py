@@ -3,14 +3,14 @@
 import asyncio
 from contextlib import contextmanager
 
-from tests.seeded.cells.nodes import leaders_of
 from tests.seeded.fakes import Weather
 from tests.seeded.faults import AMNESIA, Faults
+from tests.seeded.tasks.nodes import leaders_of
 
 OF_WORKERS = (
     *("worker_dies", "worker_dies", "worker_restarts", "process_crashes", "worker_leaves", "worker_stalls"),
     *("worker_is_cut_off", "worker_has_bad_weather", "wave", "worker_joins", "zone_is_lost"),
-    *("worker_breaks", "worker_slows_down", "outage"),
+    *("worker_breaks", "worker_slows_down", "outage", "worker_lies"),
 )
 OF_LEADERS = "crash", "restart", "power_loss", "pause", "isolate", "two_leaders", "leader_keeps_moving"
 AIMS = (
@@ -22,7 +22,7 @@ WORKER_DURATIONS_S = 0.3, 3, 12, 20
 MAX_WORKER_FAULTS = 12
 
 
-class CellFaults(Faults):
+class TaskFaults(Faults):
     def __init__(self, world, oracle, fleet):
         super().__init__(world, oracle)
         self._fleet = fleet
@@ -162,6 +162,13 @@ class CellFaults(Faults):
         worker.is_broken = True
         await asyncio.sleep(8 * self._random.random())
         worker.is_broken = False
+
+    async def worker_lies(self, worker):
+        """It scores every draw alike, perhaps out of range."""
+        self._begin("worker lies", worker.name)
+        worker.lie = self._random.choice((0.0, 1.0, 7.0))
+        await asyncio.sleep(12 * self._random.random())
+        worker.lie = None
 
     async def worker_slows_down(self, worker):
         self._begin("worker slows down", worker.name)

@@ -47,9 +47,16 @@ class Run:
         return bool(end) and end.kind is kind and self.ended_at < self.worker.died_at
 
     @property
+    def is_misfit(self):
+        """Whether it gave a score outside its job's range, which is that draw's error."""
+        return self.ended_as(Happened.SCORED) and any(one and one > 1 for one in self.begun.end.scores)
+
+    @property
     def is_acknowledged(self):
         end = self.held.end
-        return self.forgotten_at < math.inf and bool(end) and end.kind is Happened.SCORED
+        return (
+            self.forgotten_at < math.inf and bool(end) and end.kind is Happened.SCORED and not self.is_misfit
+        )
 
 
 class Verdict(NamedTuple):
@@ -74,7 +81,8 @@ class Reading(NamedTuple):
     """A closed job, as a team reads it."""
 
     draws: Any
-    counted: list
+    counted: list  # its rollouts
+    reports: list
 
 
 @dataclass

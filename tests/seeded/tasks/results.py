@@ -7,9 +7,10 @@ from typing import NamedTuple
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
-from tests.seeded.cells.rows import SLACK_S, check_rows, rows_of
-from tests.seeded.cells.truth import Voiding
 from tests.seeded.story import require
+from tests.seeded.tasks.figures import wanted_shards
+from tests.seeded.tasks.rows import SLACK_S, check_rows, rows_of
+from tests.seeded.tasks.truth import Voiding
 
 
 class Outcome(NamedTuple):
@@ -28,6 +29,8 @@ def outcomes_of(story, workers):
     outcomes, left_out = {}, _left_out(story, earlier)
     for rollout in range(story.rollouts):
         counted, lost = earlier.get(rollout, Outcome(None, []))
+        if rollout // story.per_shard in (story.spec.without_shards or ()):
+            counted, lost = None, []
         if counted and rollout not in left_out:
             outcomes[rollout] = Outcome(counted, lost)
             continue
@@ -63,11 +66,15 @@ def check_result(story, oracle, counts):
     _check_listing(story, outcomes)
     _check_figures(story, outcomes, oracle.workers)
     _check_close(story, outcomes)
+    convicted = set(story.closed.job.result.convicted_workers)
+    require(convicted <= {*oracle.bans, *oracle.liars}, "sound worker convicted", story, convicted)
     # A cancel does not wait for a ban's redo, and gives no estimate.
     for counted, _ in outcomes.values() if story.closed.job.status != "cancelled" else ():
         if counted and not counted.is_given_up:
             confirmed_at = oracle.bans.get(counted.worker.name, [math.inf] * 2)[1]
             require(confirmed_at > story.closed_at, "banned worker counts", story, counted)
+            convicted_at = oracle.convictions.get(counted.worker.name, math.inf)
+            require(convicted_at > story.closed_at, "convicted worker counts", story, counted)
 
 
 def _check_listing(story, outcomes):
@@ -108,10 +115,14 @@ def _redone_after_resuming(story):
 def _check_figures(story, outcomes, workers):
     spec, result = story.spec, story.closed.job.result
     counted = {rollout: one.counted for rollout, one in outcomes.items() if one.counted}
+    wanted, is_stopped = wanted_shards(story), result.closed_by == "stopped"
+    if is_stopped:  # it counts only whole shards
+        wanted_whole = wanted - {at // story.per_shard for at in outcomes.keys() - counted.keys()}
+        counted = {at: row for at, row in counted.items() if at // story.per_shard in wanted_whole}
     shards = {at // story.per_shard for at, row in counted.items() if _has_score(row)}
     is_true = set(result.counted) == shards and result.coverage == len(shards) / spec.shards
     require(is_true, "wrong coverage", story, f"counts {result.counted}, not {sorted(shards)}")
-    require(set(result.missing) == set(range(spec.shards)) - shards, "wrong coverage", story, result.missing)
+    require(set(result.missing) == wanted - shards, "wrong coverage", story, result.missing)
     shares = {
         name: sum(row.scores[column] is not None for row in counted.values()) / story.rollouts
         for column, name in enumerate(spec.metric_names or [""])
@@ -119,7 +130,11 @@ def _check_figures(story, outcomes, workers):
     for name, shown in (result.metrics or {"": result}).items():
         is_true = math.isclose(shown.rollout_coverage, shares.get(name, -1), abs_tol=1e-9)
         require(is_true, "wrong coverage", story, f"has {shown.rollout_coverage} of {name!r}, not {shares}")
-    status = "final" if min(shares.values()) >= spec.min_coverage - 1e-9 else "incomplete"
+    status = (
+        "final"
+        if min(shares.values()) >= spec.min_coverage * len(wanted) / spec.shards - 1e-9
+        else "incomplete"
+    )
     status = "cancelled" if result.closed_by == "cancelled" else status
     require(story.closed.job.status == status, "wrong status", story, f"is not {status}, with {shares}")
     require((result.estimate is None) == (status != "final"), "wrong status", story, "and its estimate")
@@ -157,6 +172,7 @@ def _check_close(story, outcomes):
         "all_shards": not awaited,
         "map_ended": is_final and (not awaited or "close" in story.asked),
         "cancelled": "cancel" in story.asked and not (awaited and story.is_said_to_be_over),
+        "stopped": is_final and story.spec.stop,
         "deadline": story.closed_at >= story.accepted_at + story.spec.deadline_s,
     }
     require(is_justified.get(cause), "early close", story, f"by {cause}, and awaits rollouts {awaited}")
