@@ -9,6 +9,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from statistics import median
 
@@ -19,10 +20,11 @@ from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
-from clippool.protocol.draws.answers import on_claim
+from clippool.protocol.draws.answers import on_claim, on_get_draws
 from clippool.protocol.draws.batches import HEAD
+from clippool.protocol.draws.claims import held_in
 from clippool.protocol.draws.intake import take_write
-from clippool.protocol.messages import Claim, Copy, Prepare, ReadJob, Write, decode_message, encode
+from clippool.protocol.messages import Claim, Copy, GetDraws, Prepare, ReadJob, Write, decode_message, encode
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.reports.values import Entry, Reports
 
@@ -134,9 +136,27 @@ def claiming(jobs: int, rollouts: int, running: int) -> None:
     claim = Claim(replica.map.version, dict.fromkeys(range(jobs), 2))
     read_s = seconds(lambda: answers.append(on_claim(replica, claim, 0)))
     size = len(encode(answers[0]))
+    carry_s = seconds(lambda: list(map(partial(held_in, decode_message(encode(answers[0]))), range(jobs))))
     print(
         f"A claim of {jobs:,} half-done jobs of {rollouts:,}, with {jobs * running:,} open draws:",
-        f"{read_s:.2f} s, {size / 1e6:.0f} MB",
+        f"{read_s:.2f} s to read, {carry_s:.2f} s to encode and decode, {size / 1e6:.0f} MB",
+    )
+
+
+def claiming_a_large_job(rollouts: int) -> None:
+    """A tenth of its rollouts have lost a draw, and another replica lacks the first 10,000."""
+    replica, version, took_s = filled(1, rollouts, 1, 0.1, 0), 2, []
+    claim, answers = Claim(version, {0: 2}), []
+    while not answers or (claim := Claim(version, {0: 2}, answers[-1].jobs[0].next)).start:
+        took_s.append(
+            seconds(lambda claim=claim: answers.append(on_claim(replica, claim, 0)) or encode(answers[-1]))
+        )
+    asked = GetDraws(version, 0, np.arange(10_000, dtype="<u4").tobytes())
+    fetch_s = seconds(lambda: encode(on_get_draws(replica, asked, 0)))
+    print(
+        f"A claim of one job of {rollouts:,}, with uris of {URI_BYTES:,} bytes: {len(took_s)} pages,",
+        f"{sum(len(encode(one)) for one in answers) / 1e6:.0f} MB, {sum(took_s) * 1e3:.0f} ms in all,",
+        f"{max(took_s) * 1e3:.0f} ms at most at once, and {fetch_s * 1e3:.1f} ms for a fetch",
     )
 
 
@@ -173,6 +193,7 @@ def main(scale: float = 1) -> None:
     writing(scaled(100), 40_000, 20)
     writing(1, 20_000 * scaled(50), 20_000)
     claiming(scaled(2000), 10_000, 237)
+    claiming_a_large_job(40_000 * scaled(50))
     for share in 0, 0.1:
         sealing(scaled(20), 40_000, share)
         sealing(3, 20_000 * scaled(50), share)

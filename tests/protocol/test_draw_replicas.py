@@ -18,6 +18,7 @@ from clippool.model.spec import Metric
 from clippool.protocol.consensus.state import State
 from clippool.protocol.draws.answers import on_claim, on_get_draws
 from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.draws.claims import held_in
 from clippool.protocol.draws.intake import take_write
 from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.outcome import pool_reports
@@ -82,7 +83,7 @@ class Cluster(plain.Cluster):
 
     def claim(self, name, epoch, version=None):
         claim = Claim(version or self.map.version, {KEY: epoch})
-        return on_claim(self.replicas[name], claim, self.now).jobs[KEY]
+        return held_in(on_claim(self.replicas[name], claim, self.now), KEY)
 
     def held(self, name):
         return stages_of(self.job(name).table.draws.bare())
@@ -166,7 +167,7 @@ def test_a_claim_shows_first_scores_as_a_bitmap_and_every_other_row():
         (3, 0): GRANTED,
         (6, 0): GRANTED,
     }
-    assert (held.others.text, ages_of(held.ages)) == (b"why", [(0, 1, 2), (3, 0, 7.5)])
+    assert (held.others.text, ages_of(held.ages)) == (b"", [(0, 1, 2), (3, 0, 7.5)])
     assert (list(stages_of(held.sample)), held.sample.text) == ([(0, 0), (5, 0)], b"")
 
     def get(*numbers):

@@ -9,8 +9,9 @@ from clippool.model.draws import Draws
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
+from clippool.protocol.draws.answers import page_size
 from clippool.protocol.draws.batches import Outcome
-from clippool.protocol.draws.claims import Reading
+from clippool.protocol.draws.claims import Reading, held_in, joined
 from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Reconcile, Written
 from clippool.protocol.reports.values import Closed, Entry
 from clippool.protocol.timing import CALL_TIMEOUT_S, TRANSFER_S_PER_SHARD, backoff_s
@@ -21,6 +22,7 @@ MAX_TRIES = 8
 RECONCILE_FROM_TRY = 2
 CLAIMED_ROLLOUTS, CLAIMED_JOBS = 500_000, 200  # in one message, which a replica answers in one step
 FETCHED_ROLLOUTS = 10_000  # likewise
+CHANGED = "the job changed while its leader read it"
 
 
 @dataclass
@@ -31,6 +33,7 @@ class _Try:
     epoch: int
     done: "asyncio.Future[None]"
     quorum: int = 0
+    version: int = 0
     awaited: set[str] = field(default_factory=set)
     promises: dict[int, dict[str, HeldDraws]] = field(default_factory=dict)  # by generation and replica
     outbid_by: int = 0
@@ -70,7 +73,7 @@ class Claims:
             if one.is_closed or self._amendments.is_deleted(key, entry):
                 raise Conflict(f"job {entry.id!r} has closed")
             if held := dict(one.agreeing()):
-                reading = Reading(entry, epoch, list(held.values()))
+                reading = Reading(entry, epoch, [await self._all_pages(one, *pair) for pair in held.items()])
                 await self._write_back(key, reading, list(held))
                 return epoch, reading
             if tries >= RECONCILE_FROM_TRY:
@@ -85,35 +88,51 @@ class Claims:
         groups, sizes = defaultdict[str, list[dict[int, _Try]]](lambda: [{}]), defaultdict[str, int](int)
         for one in unsent:
             placement = partition_map.placement_of(key := key_of(one.entry.id))
-            one.quorum, one.awaited = placement.quorum, set(placement.reducers)
+            one.quorum, one.version, one.awaited = (
+                placement.quorum,
+                partition_map.version,
+                set(placement.reducers),
+            )
             for name in placement.reducers:
                 last = groups[name][-1]
                 if sizes[name] > CLAIMED_ROLLOUTS or len(last) >= CLAIMED_JOBS or key in last:
                     groups[name].append({})
                     sizes[name] = 0
                 groups[name][-1][key] = one
-                sizes[name] += Layout.of(one.entry.spec).rollouts
+                sizes[name] += min(Layout.of(one.entry.spec).rollouts, page_size())
         for name in sorted(groups, key=self._peers.name.__eq__):
             for group in groups[name]:
                 claim = Claim(partition_map.version, {key: one.epoch for key, one in group.items()})
                 self._peers.ask(name, claim, partial(_hear, group, name))
 
+    async def _all_pages(self, one: _Try, reducer: str, first: HeldDraws) -> HeldDraws:
+        key, pages = key_of(one.entry.id), [first]
+        while pages[-1].next:
+            answer = await self._peers.call(reducer, Claim(one.version, {key: one.epoch}, pages[-1].next))
+            page = held_in(answer, key) if isinstance(answer, Claimed) else None
+            if not page or (page.outcome, page.nonce, page.redos) != (
+                Outcome.TAKEN,
+                first.nonce,
+                first.redos,
+            ):
+                raise Unavailable(CHANGED)
+            pages.append(page)
+        return joined(pages)
+
     async def _write_back(self, key: int, reading: Reading, reducers: list[str]) -> None:
-        fetched = []
-        for name, rollouts in zip(reducers, reading.lone_scores(), strict=True):
-            for start in range(0, len(rollouts), FETCHED_ROLLOUTS):
-                some = rollouts[start : start + FETCHED_ROLLOUTS]
-                got = await self._peers.call(name, GetDraws(self._maps.current.version, key, some.tobytes()))
-                if not isinstance(got, GotDraws):
+        for name, rollouts in zip(reducers, reading.unsure(), strict=True):
+            while len(rollouts):
+                asked = GetDraws(self._maps.current.version, key, rollouts[:FETCHED_ROLLOUTS].tobytes())
+                if not isinstance(got := await self._peers.call(name, asked), GotDraws):
                     raise self._quorum.unavailable(key)
-                fetched.append(got.draws)
-        for draws in reading.write_backs(fetched):
-            await self._save(key, reading, draws)
+                reading.note_fetched(got.draws.array)
+                await self._save(key, reading, got.draws)
+                rollouts = rollouts[got.rollouts :]
 
     async def _save(self, key: int, reading: Reading, draws: Draws) -> None:
         answers = await self._quorum.ask(key, partial(reading.write_of, draws), _outcomes)
         if isinstance(answers, Closed) or answers[0].outcomes != bytes([Outcome.TAKEN]):
-            raise Unavailable("the job changed while its leader read it")
+            raise Unavailable(CHANGED)
 
 
 def _outcomes(answer: Written) -> bytes:
@@ -121,6 +140,5 @@ def _outcomes(answer: Written) -> bytes:
 
 
 def _hear(tries: dict[int, _Try], reducer: str, answer: object) -> None:
-    held = answer.jobs if isinstance(answer, Claimed) else {}
     for key, one in tries.items():
-        one.hear(reducer, held.get(key))
+        one.hear(reducer, held_in(answer, key) if isinstance(answer, Claimed) else None)

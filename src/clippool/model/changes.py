@@ -23,7 +23,7 @@ class Loaded(NamedTuple):
     accepted_ms: int
     generation: int
     is_done: NDArray[np.bool_]  # by rollout: its draw 0 is scored and not void, or a report covers it
-    draws: Draws  # every row but those first scores
+    draws: Draws  # every row but those first scores, with no text
     is_void: NDArray[np.bool_]  # by row of `draws`. A void draw keeps its number, and is never open
     ages_s: NDArray[
         np.float32
@@ -36,6 +36,7 @@ class Loaded(NamedTuple):
     allowed: frozenset[str] = frozenset()  # the further versions that its team has allowed
     note: Note = Note()  # the sum of its notes, with no failures
     elapsed_s: float = 0  # since it was accepted
+    watched_s: float = 0  # for so long, earlier leaders have had no word of the open draws with no age
 
 
 class Changes(NamedTuple):

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from clippool.model.draws import Draws
+from clippool.model.draws import Draws, Runner
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
 from clippool.model.provenance import Source
@@ -129,10 +129,14 @@ class Claim(Message, tag=142):
 
     version: int
     epochs: dict[int, int]  # by key
+    start: int = 0  # if not 0, they were promised already, and it asks for the page from this rollout on
 
 
 class HeldDraws(msgspec.Struct, array_like=True, gc=False):
-    """What a replica held of a job as it promised. Unless the claim was TAKEN, only `promised` is set."""
+    """What a replica held of a job as it promised. Unless the claim was TAKEN, only `promised` is set.
+
+    `first_scored`, `others` and `sample` are of one page of its rollouts. The last page has the other fields.
+    """
 
     outcome: int  # an `Outcome`
     promised: int = 0
@@ -141,16 +145,19 @@ class HeldDraws(msgspec.Struct, array_like=True, gc=False):
     # Bitmaps of rollouts, as `numpy.packbits` makes them. Either may be empty, for none.
     first_scored: bytes = b""  # draw 0 is scored, and not void
     reported: bytes = b""  # a report covers it
-    others: Draws = Draws()  # every row but those first scores
+    others: Draws = Draws()  # every row but those first scores, with no text
     ages: bytes = b""  # as AGE, of the open draws whose ages it remembers
     sample: Draws = Draws()  # of the first scores, with no text
     note: Note = Note()  # with no failures
+    next: int = 0  # the first rollout of the next page, if there is one
+    watched_s: float = 0  # for so long, it has had a leader and would have kept any age that came
 
 
 class Claimed(Message, tag=143):
     """Sent once the promises are synced."""
 
     jobs: dict[int, HeldDraws]  # by key
+    runners: dict[int, Runner] = {}  # of all their rows, which come with none
 
 
 class GetDraws(Message, tag=144):
@@ -162,7 +169,8 @@ class GetDraws(Message, tag=144):
 
 
 class GotDraws(Message, tag=145):
-    draws: Draws  # every row of those rollouts
+    draws: Draws  # every row of those rollouts, or of as many of the first as fill a slice
+    rollouts: int  # how many
 
 
 # Registers. A job's `step` is the number of decisions that it has had.

@@ -155,8 +155,10 @@ class Driver:
         for start in range(0, len(epochs), CLAIMED_AT_ONCE):
             if start:
                 await asyncio.sleep(0)
-            some = Claim(claim.version, dict(epochs[start : start + CLAIMED_AT_ONCE]))
-            claimed.jobs |= on_claim(self.replica, some, self._now()).jobs
+            some = Claim(claim.version, dict(epochs[start : start + CLAIMED_AT_ONCE]), claim.start)
+            more = on_claim(self.replica, some, self._now())
+            claimed.jobs |= more.jobs
+            claimed.runners |= more.runners
         await self.durable()
         return claimed
 

@@ -75,9 +75,9 @@ def has_no_fence(real, *args):
     return votes
 
 
-@planted(Reading, "write_backs", "early receipt|lost acknowledged score")
-def writes_nothing_back(real, reading, fetched):
-    return iter(())
+@planted(Reading, "unsure", "early receipt|lost acknowledged score")
+def writes_nothing_back(real, reading):
+    return [rollouts[:0] for rollouts in real(reading)]
 
 
 @planted(matching, "_deny_omitted", "denied draw began|living worker given up")

@@ -1,6 +1,7 @@
 """How a replica answers a leader that fences and reads its jobs. Answers leave once the log is on disk."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model.draws import Draws
 from clippool.protocol.consensus.replica import Replica
@@ -9,6 +10,7 @@ from clippool.protocol.draws.intake import why_not_open
 from clippool.protocol.job.comparing import to_bitmap
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Message, Nothing
+from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.table import FIRST
 from clippool.protocol.reports.singles import by_rollout
 
@@ -17,15 +19,26 @@ MAX_EPOCH = 2**32 - 1
 KEYS = range(2**64)
 
 
-def on_claim(replica: Replica, claim: Claim, _now: float) -> Claimed:
-    jobs = {key: _promise(replica, key, epoch, claim.version) for key, epoch in claim.epochs.items()}
-    if taken := {key: one.promised for key, one in jobs.items() if one.outcome == Outcome.TAKEN}:
+def page_size() -> int:
+    """In rollouts, and whole bytes of a bitmap."""
+    return 8 * max(values.SLICE_BYTES // 64, 1)
+
+
+def on_claim(replica: Replica, claim: Claim, now: float) -> Claimed:
+    claimed = Claimed({key: _promise(replica, key, claim, now) for key in claim.epochs})
+    taken = {key: one.promised for key, one in claimed.jobs.items() if one.outcome == Outcome.TAKEN}
+    if taken and not claim.start:
         replica.out.records.append(Claim(claim.version, taken))
-    return Claimed(jobs)
+    for held in claimed.jobs.values():
+        claimed.runners.update(held.others.runners)
+        claimed.runners.update(held.sample.runners)
+        held.others, held.sample = replace(held.others, runners={}), replace(held.sample, runners={})
+    return claimed
 
 
-def _promise(replica: Replica, key: int, epoch: int, version: int) -> HeldDraws:
-    if key not in KEYS or epoch > MAX_EPOCH:
+def _promise(replica: Replica, key: int, claim: Claim, now: float) -> HeldDraws:
+    epoch, version = claim.epochs[key], claim.version
+    if key not in KEYS or epoch > MAX_EPOCH or claim.start % 8 or claim.start < 0:
         return HeldDraws(Outcome.MALFORMED)
     if not replica.votes_on(key, version):
         return HeldDraws(Outcome.RETRY)
@@ -33,29 +46,37 @@ def _promise(replica: Replica, key: int, epoch: int, version: int) -> HeldDraws:
         return HeldDraws(why_not_open(replica, key))
     if not job.spec.task:
         return HeldDraws(Outcome.CLOSED)
-    if job.is_sealed or epoch <= job.table.draws.promised:
-        return HeldDraws(Outcome.RETRY if job.is_sealed else Outcome.FENCED, job.table.draws.promised)
-    job.table.draws.promise(epoch)
-    return _held(job, HeldDraws(Outcome.TAKEN, epoch, job.entry.nonce, job.redos[:]))
+    draws = job.table.draws
+    if job.is_sealed or (epoch != draws.promised if claim.start else epoch <= draws.promised):
+        return HeldDraws(Outcome.RETRY if job.is_sealed else Outcome.FENCED, draws.promised)
+    draws.promise(epoch)
+    held = HeldDraws(Outcome.TAKEN, epoch, job.entry.nonce, job.redos[:], watched_s=draws.watched_s(now))
+    _add_page(job, held, min(claim.start, draws.rollouts))
+    if not held.next:
+        _add_rest(job, held)
+    return held
 
 
-def _held(job: JobReplica, held: HeldDraws) -> HeldDraws:
-    table, draws, held.note = job.table, job.table.draws, job.notes.total([])
+def _add_page(job: JobReplica, held: HeldDraws, first: int) -> None:
+    if not (draws := job.table.draws).count:
+        held.others = held.sample = Draws(metrics=draws.metrics)
+        return
+    first_scores = draws.first_scores(first, end := first + page_size())
+    held.first_scored, held.others = to_bitmap(first_scores), draws.others(first_scores, first)
+    most = SAMPLED_SCORES_WITH_GOAL if job.spec.stop else SAMPLED_SCORES
+    numbers, most = first + first_scores.nonzero()[0], max(most * len(first_scores) // draws.rollouts, 1)
+    numbers = numbers[:: max(-(-len(numbers) // most), 1)]
+    held.sample = draws.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
+    held.next = end * (end < draws.rollouts)
+
+
+def _add_rest(job: JobReplica, held: HeldDraws) -> None:
+    """The ages come last, so that no later page has a score that outdates them."""
+    table, held.note, held.ages = job.table, job.notes.total([]), job.table.draws.ages()
     if table.count and (layout := table.layout).per_shard:
         seen = table.seen()
         singles = by_rollout(layout, seen)[:1].any(axis=0)
         held.reported = to_bitmap((singles | seen[: layout.shards, None]).ravel())
-    if draws.count:
-        first_scores = draws.first_scores()
-        held.first_scored, held.others = to_bitmap(first_scores), draws.others(first_scores)
-        numbers = first_scores.nonzero()[0]
-        most = SAMPLED_SCORES_WITH_GOAL if job.spec.stop else SAMPLED_SCORES
-        numbers = numbers[:: max(-(-len(numbers) // most), 1)]
-        held.ages = draws.ages()
-        held.sample = draws.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
-    else:
-        held.others = held.sample = Draws(metrics=draws.metrics)
-    return held
 
 
 def on_get_draws(replica: Replica, asked: GetDraws, _now: float) -> Message:
@@ -65,4 +86,5 @@ def on_get_draws(replica: Replica, asked: GetDraws, _now: float) -> Message:
     numbers = np.frombuffer(asked.rollouts, "<u4").astype(np.intp)
     if (np.diff(numbers, append=job.table.draws.rollouts) <= 0).any():
         return Nothing()
-    return GotDraws(job.table.draws.take(numbers))
+    numbers = numbers[: job.table.draws.fitting(numbers)]
+    return GotDraws(job.table.draws.take(numbers), len(numbers))

@@ -3,9 +3,11 @@
 It may rely on a row only once a quorum has it. So it writes back each row that some of the answers lack.
 """
 
-from collections.abc import Iterator, Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.changes import Loaded
@@ -19,7 +21,6 @@ from clippool.model.draws import (
     job_token,
     merged,
     packed_runners,
-    text_sizes,
 )
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
@@ -27,10 +28,10 @@ from clippool.protocol.draws.backlog import Flags
 from clippool.protocol.draws.batches import HEAD
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.verdicts import kept_out
-from clippool.protocol.messages import HeldDraws, Write
-from clippool.protocol.reports import values
+from clippool.protocol.messages import Claimed, HeldDraws, Write
 from clippool.protocol.reports.draws.ages import runners_ahead, scored, to_forget, without
 from clippool.protocol.reports.draws.voiding import void_rows
+from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.values import Entry
 
 
@@ -40,8 +41,28 @@ def _flags(bitmap: bytes, count: int) -> Flags:
     return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=count).view(bool)
 
 
+def held_in(claimed: Claimed, key: int) -> HeldDraws | None:
+    """With its own runners."""
+
+    def named(draws: Draws) -> Draws:
+        keys = distinct(draws.array["runner"]).tolist() if draws.rows else []
+        return replace(draws, runners=dict(zip(keys, map(claimed.runners.__getitem__, keys), strict=True)))
+
+    held = claimed.jobs.get(key)
+    return held and replace(held, others=named(held.others), sample=named(held.sample))
+
+
+def joined(pages: Sequence[HeldDraws]) -> HeldDraws:
+    """One replica's."""
+    if len(pages) == 1:
+        return pages[0]
+    others, sample = merged(*(one.others for one in pages)), merged(*(one.sample for one in pages))
+    first_scored = b"".join(one.first_scored for one in pages)
+    return replace(pages[-1], first_scored=first_scored, others=others, sample=sample)
+
+
 class Reading:
-    """The answers are of one generation. Fetch the rows of `lone_scores`, and save `write_backs` of them."""
+    """The answers are of one generation. Fetch the `unsure` rollouts, and save each `write_of` them."""
 
     def __init__(self, entry: Entry, epoch: int, held: Sequence[HeldDraws]) -> None:
         self._entry, self._epoch, self._held = entry, epoch, held
@@ -50,46 +71,45 @@ class Reading:
         self._firsts = [_flags(one.first_scored, self._layout.rollouts) for one in held]
         self._agree = all(one.others.rows == held[0].others.rows for one in held)
         self._others = held[0].others if self._agree else merged(*(one.others for one in held))
-        self._ages = [one.ages for one in held]
+        self._open = self._others.array.compress(self._others.array["stage"] == int(Stage.GRANTED))
+        self._ahead = [set[int]() for _ in held]  # by answer: the runners of the scores that it lacks
 
-    def lone_scores(self) -> list[NDArray[np.uint32]]:
-        """For each answer, the rollouts whose first scores are to be fetched from its replica."""
+    def unsure(self) -> list[NDArray[np.uint32]]:
+        """For each answer, the rollouts to fetch from its replica, since it has a row that another lacks."""
         settled, found = np.logical_and.reduce(self._firsts), []
-        for firsts in self._firsts:
-            found.append((firsts & ~settled).nonzero()[0].astype("<u4"))
-            settled = settled | firsts
+        has = [] if self._agree else [self._are_in(one.others.array) for one in self._held]
+        are_left = ~np.logical_and.reduce(has)
+        for at, firsts in enumerate(self._firsts):
+            are_unsure, settled = firsts & ~settled, settled | firsts
+            if has:
+                are_unsure[self._others.array["rollout"].compress(are_left & has[at])] = True
+                are_left &= ~has[at]
+            found.append(are_unsure.nonzero()[0].astype("<u4"))
         return found
 
-    def write_backs(self, fetched: Sequence[Draws]) -> Iterator[Draws]:
-        """In slices, with each rollout's earlier draws first."""
-        unsure = list(fetched)
-        if not self._agree:
-            whole = self._others.array.view((np.void, DRAW.itemsize))
-            are_shared = np.ones(len(whole), bool)
-            for one in self._held:
-                places = draw_keys(self._others.array).searchsorted(draw_keys(one.others.array))
-                has = np.zeros(len(whole), bool)
-                has[places] = whole.take(places) == one.others.array.view(whole.dtype)
-                are_shared &= has
-            unsure.append(self._others.take((~are_shared).nonzero()[0]))
-        if not unsure:
-            return
-        rows = (draws := merged(*unsure)).array
-        self._doubt_ages(rows)
-        slices = (text_sizes(rows) + DRAW.itemsize + 8 * self.metrics).cumsum() // values.SLICE_BYTES
-        for places in np.split(np.arange(len(rows)), np.diff(slices).nonzero()[0] + 1):
-            if len(places):
-                yield draws.take(places)
+    def _are_in(self, rows: DrawRows) -> Flags:
+        """For each merged row, whether it is one of these."""
+        whole = self._others.array.view((np.void, DRAW.itemsize))
+        places, are_in = (
+            draw_keys(self._others.array).searchsorted(draw_keys(rows)),
+            np.zeros(len(whole), bool),
+        )
+        are_in[places] = whole.take(places) == rows.view(whole.dtype)
+        return are_in
 
-    def _doubt_ages(self, unsure: DrawRows) -> None:
+    def note_fetched(self, fetched: DrawRows) -> None:
         """An answer that lacks one of these scores has older ages of that score's runner."""
-        for at, (one, firsts) in enumerate(zip(self._held, self._firsts, strict=True)):
-            lacked = unsure.compress((unsure["draw"] > 0) | ~firsts.take(unsure["rollout"]))
-            self._ages[at] = without(one.ages, self._others.array, runners_ahead(lacked, one.others.array))
+        for one, firsts, ahead in zip(self._held, self._firsts, self._ahead, strict=True):
+            if len(lacked := fetched.compress((fetched["draw"] > 0) | ~firsts.take(fetched["rollout"]))):
+                rollouts, own = lacked["rollout"], one.others.array
+                near = own[
+                    bisect_left(own["rollout"], rollouts[0]) : bisect_right(own["rollout"], rollouts[-1])
+                ]
+                ahead.update(distinct(runners_ahead(lacked, near)).tolist())
 
     def write_of(self, draws: Draws, version: int) -> Write:
         key, nonce, count = key_of(self._entry.id), self._entry.nonce, len(draws.array)
-        ages = to_forget(self._others.array, scored(draws.array)["runner"])
+        ages = to_forget(self._open, scored(draws.array)["runner"])
         sizes, runners = (count, len(draws.text), len(ages), self.metrics), packed_runners(draws.runners)
         heads = np.array([(key, nonce, self._epoch, self.generation, *sizes, False)], HEAD).tobytes()
         return Write(version, heads, draws.rows, draws.scores, draws.text, ages.tobytes(), runners)
@@ -115,13 +135,18 @@ class Reading:
             max((one.sample for one in self._held), key=lambda sample: len(sample.rows)),
             frozenset(kept_out(self._redos)),
             inherited=frozenset(entry.versions),
+            watched_s=min(one.watched_s for one in self._held),
             note=add_up([one.note for one in self._held]),
         )
 
     def _ages_of(self, draws: Draws) -> NDArray[np.float32]:
         ages_s, keys = np.full(len(draws.array), np.nan, np.float32), draw_keys(draws.array)
         if len(keys):
-            ages = np.frombuffer(b"".join(self._ages), AGE)
+            believed = (
+                without(one.ages, self._open, np.fromiter(ahead, np.uint64))
+                for one, ahead in zip(self._held, self._ahead, strict=True)
+            )
+            ages = np.frombuffer(b"".join(believed), AGE)
             places = keys.searchsorted(aged := draw_keys(ages)).clip(max=len(keys) - 1)
             fit = (keys.take(places) == aged) & (draws.array["stage"].take(places) == Stage.GRANTED)
             np.fmax.at(ages_s, places.compress(fit), ages["seconds"].compress(fit))

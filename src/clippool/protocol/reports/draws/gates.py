@@ -2,7 +2,17 @@
 
 import numpy as np
 
-_COLUMNS = "rows", "nonce", "promised", "count", "size_bytes", "charged_bytes", "wake_at_ends", "copied_at"
+_COLUMNS = (
+    "rows",
+    "nonce",
+    "promised",
+    "count",
+    "size_bytes",
+    "charged_bytes",
+    "wake_at_ends",
+    "copied_at",
+    "led_at",
+)
 
 
 class Gates:
@@ -17,6 +27,7 @@ class Gates:
         self.charged_bytes = np.zeros(jobs, np.int64)  # past this size, the job is weighed again
         self.wake_at_ends = np.zeros(jobs, np.int64)  # at so many `Rows.ends`, it may be due
         self.copied_at = np.zeros(jobs)  # when it last got rows from another replica, or 0
+        self.led_at = np.zeros(jobs)  # when it was first claimed in this process, or 0
 
     def double(self) -> None:
         for name in _COLUMNS:

@@ -94,6 +94,15 @@ class DrawTable:
     def promise(self, epoch: int) -> None:
         self._gates.promised[self._handle] = max(epoch, self.promised)
 
+    def note_copy(self, now: float) -> None:
+        self._gates.copied_at[self._handle] = now
+
+    def watched_s(self, now: float) -> float:
+        """Since its first claim in this process, or since a later copy made it forget ages."""
+        gates, handle = self._gates, self._handle
+        gates.led_at[handle] = led_at = gates.led_at.item(handle) or now
+        return now - max(led_at, gates.copied_at.item(handle) or led_at)
+
     @property
     def outgrows_charge(self) -> bool:
         return self.size_bytes > max(self._gates.charged_bytes.item(self._handle), 0)
@@ -213,6 +222,16 @@ class DrawTable:
             if len(numbers := self.lacked_by(their_sums, first, end)):
                 yield numbers
 
+    def fitting(self, numbers: Numbers) -> int:
+        """How many of these rollouts, from the first on, surely fit in about a slice. At least one."""
+        blocks = numbers // BLOCK
+        sizes = (
+            self._lacked_bytes(b"").take(blocks) * (np.diff(blocks, prepend=-1) != 0)
+            if self.count
+            else blocks * 0
+        )
+        return int((sizes.cumsum() - sizes[:1]).searchsorted(values.SLICE_BYTES, "right"))
+
     def runner_keys(self) -> Iterator[NDArray[np.uint64]]:
         for numbers in self.slices():
             yield np.frombuffer(self._rows.runners_of(numbers.astype("<u4").tobytes(), False), np.uint64)
@@ -239,22 +258,21 @@ class DrawTable:
         numbers = ((marks == int(Stage.GRANTED)) | (marks >= HAS_LATER)).nonzero()[0].astype("<u4")
         return np.frombuffer(self._rows.gather(numbers.tobytes(), b"", False, True)[0], DRAW)
 
-    def first_scores(self) -> Flags:
-        """By rollout, unless the table is empty: whether its draw 0 is scored, and not void."""
-        are_scored: Flags = self._marks() & STAGE == int(Stage.SCORED)
+    def first_scores(self, first: int = 0, end: int | None = None) -> Flags:
+        """For these rollouts, unless the table is empty: whether its draw 0 is scored, and not void."""
+        are_scored: Flags = self._marks()[first:end] & STAGE == int(Stage.SCORED)
         if any(one.request for one in self.redos):
             numbers = are_scored.nonzero()[0]
-            firsts = self.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
+            firsts = self.take(first + numbers, bytes([FIRST]) * len(numbers), with_text=False)
             are_scored[numbers] = ~void_rows(firsts.array, firsts.runners, self.redos, self._layout.per_shard)
         return are_scored
 
-    def others(self, first_scores: Flags) -> Draws:
-        """Every row of a leader's but those."""
-        marks = self._marks()
+    def others(self, first_scores: Flags, first: int = 0) -> Draws:
+        """Every row of a leader's in those rollouts but those scores, with no text."""
+        marks = self._marks()[first : first + len(first_scores)]
         numbers = ((marks >= HAS_LATER) | ((marks > 0) & ~first_scores)).nonzero()[0]
-        return self.take(
-            numbers, np.where(first_scores[numbers], LATER, FIRST | LATER).astype("u1").tobytes()
-        )
+        parts = np.where(first_scores[numbers], LATER, FIRST | LATER).astype("u1").tobytes()
+        return self.take(first + numbers, parts, with_text=False)
 
     def completion(self) -> Completion:
         """Of a table that has rows. Only rollouts with missing scores or void draws need a closer look."""
