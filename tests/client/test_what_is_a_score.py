@@ -16,7 +16,6 @@ from clippool.client.api.arguments import as_expected, as_ranges
 from clippool.model.rows import REPORT
 from clippool.model.scores import summarize_rollouts
 from tests.client.fake_node import TOKEN, on_fakes, rows_in
-from tests.worker.test_slots import with_slot
 
 pytestmark = pytest.mark.integration
 
@@ -103,20 +102,6 @@ def test_the_report_verb_counts_unscored_for_the_jobs_first_metric(cluster, clie
     )
     job.close()
     assert job.wait(60).result.unscored == 2
-
-
-def frame_or_masked(shard):
-    return pd.DataFrame([1, 1]) if shard.params == "frame" else np.ma.array([1, 0], mask=[0, 1])
-
-
-def test_a_shard_functions_frame_is_refused_and_its_masked_scores_are_unscored(monkeypatch, pytestconfig):
-    async def scenario(slot, run):
-        assert "data frame" in (await run("frame")).error
-        record = (await run("masked")).record
-        assert (record.estimate, record.n, record.unscored) == (1, 1, 1)
-
-    monkeypatch.chdir(pytestconfig.rootpath)
-    with_slot(f"{__name__}:frame_or_masked", scenario)
 
 
 @pytest.mark.parametrize(("reused", "key"), [({}, "pass"), (np.zeros(()), ())])

@@ -1,6 +1,8 @@
 """Shard functions for real workers. `params` and the worker's environment say how each behaves."""
 
 import asyncio
+import importlib
+import math
 import os
 import random
 import signal
@@ -27,7 +29,7 @@ def run(shard):
     for seed in shard.rollout_seeds:
         time.sleep(params.get("rollout_s", 0) * float(os.environ.get("SLOWNESS", 1)))
         yield score(seed)
-        if shard.attempt < params.get("bad_attempts", 99):
+        if shard.attempt < params.get("bad_attempts", math.inf):
             yield from misbehave(params.get(str(shard.index)))
 
 
@@ -63,22 +65,20 @@ async def _returns_later(seconds=0):
 def _tidies_up(path):
     try:
         yield 1
+        Path(f"{path}.began").touch()
         time.sleep(3600)
     finally:
         Path(path).touch()
-
-
-def _raises(text):
-    raise ValueError(text)
 
 
 def any_form(shard):
     form, *arguments = shard.params
     return {
         "given": iter,
-        "raises": _raises,
         "list": lambda: [True, False],
         "array": lambda: np.array([1, 0]),
+        "masked": lambda: np.ma.array([1, 0], mask=[0, 1]),
+        "frame": lambda: importlib.import_module("pandas").DataFrame([1, 1]),
         "number": lambda: np.float32(0.5),
         "async generator": _yields_later,
         "coroutine": _returns_later,

@@ -33,7 +33,8 @@ def test_a_banned_worker_does_not_return_under_another_name_until_it_is_cleared(
         crew.hire(alias, CLIPPOOL_TOKEN=token)
         assert crew.workers[alias].wait(TIMEOUT_S)
         assert f"worker {name}, who is banned" in capfd.readouterr().err
-    crew.workers[name].kill()
+    crew.workers[name].terminate()
+    crew.workers[name].wait()
     crew.client.clear(name)
     crew.hire(alias, CLIPPOOL_TOKEN=token)
     assert workers_of(crew.submit(3)) == {alias}

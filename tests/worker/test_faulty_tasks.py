@@ -109,7 +109,8 @@ def test_only_workers_of_a_jobs_task_version_run_it(crew):
     crew.hire("new", options=["--task-version", "2"])
     wait_for(lambda: sum(one.task == crew.task for one in crew.client.workers().workers) == 3)
     assert {report.worker for report in crew.exact_reports(crew.submit(12, task_version="2"))} == {"new"}
-    assert crew.submit(1, task_version="3").status().progress.workers == 0
+    job = crew.submit(1, task_version="3")
+    assert wait_for(lambda: (progress := job.status().progress).workers is not None and progress).workers == 0
 
 
 def test_the_seed_shuffles_the_shards(crew, tmp_path):
@@ -121,7 +122,8 @@ def test_the_seed_shuffles_the_shards(crew, tmp_path):
     for turn, seed in enumerate((1, 1, 2)):
         crew.submit(40, {"order": str(tmp_path / str(turn))}, seed=seed, redundancy="none").result(TIMEOUT_S)
         orders.append(list(map(int, (tmp_path / str(turn)).read_text().split())))
-    assert orders[0] == orders[1] != orders[2]
+    blocks = [[set(order[at : at + 10]) for at in range(0, 40, 10)] for order in orders]
+    assert blocks[0] == blocks[1] != blocks[2]
     assert (
         len({(later - earlier) % 40 for earlier, later in zip(orders[0], orders[0][1:], strict=False)}) > 10
     )

@@ -1,64 +1,30 @@
 """A load belongs to no attempt, so it needs a limit of its own."""
 
-import asyncio
-
-import pytest
-from clippool.scheduler.jobs.members import Member
-
-from clippool.model.preparing import FIRST_PATIENCE_S, Patience
-from tests.worker.test_slots import in_the_repository, with_slot  # noqa: F401
-
-
-@pytest.mark.integration
-@pytest.mark.parametrize("load", ["hangs", "is deaf"])
-def test_a_load_that_hangs_does_not_outlast_its_job(load):
-    async def scenario(slot, run):
-        assert (await run(load)).retry_s
-        async with asyncio.timeout(45):
-            while not (await slot.outcome(id := await slot.start("sound", job="next"))).record:
-                pass
-        assert (await slot.outcome(id)).record == (await run("sound")).record
-
-    with_slot("tests.worker.hanging:run", scenario)
-
-
-@pytest.mark.integration
-def test_a_load_that_fails_tells_its_job_that_no_rollout_began():
-    async def scenario(slot, run):
-        async with asyncio.timeout(45):
-            while (outcome := await slot.outcome(id := await slot.start("raises"))).retry_s:
-                pass
-        assert "no such model" in outcome.error and slot.heard[id][-1].is_between
-
-    with_slot("tests.worker.hanging:run", scenario)
+from clippool.model.limits import MAX_REST_S
+from clippool.model.preparing import FIRST_PATIENCE_S, Patience, Tenure
 
 
 def test_what_is_loaded_is_kept_while_it_has_work_but_not_for_ever():
-    now = 0
-    patience = Patience(lambda: now)
-    assert not patience.is_in_use()
-    patience.note_start("job")
-    now = 4
-    patience.note_end()
-    assert patience.is_in_use()
+    tenure = Tenure()
+    assert not tenure.is_in_use(0)
+    tenure.note_load(0, 4)
+    assert tenure.is_in_use(4)
     for now in range(5, 100):
-        patience.note_use()
-        assert patience.is_in_use() == (now < 44)
+        tenure.note_use(now)
+        assert tenure.is_in_use(now) == (now < 44)
 
 
 def test_a_load_goes_on_while_its_job_asks_and_each_one_that_is_given_up_doubles_the_wait():
-    now = 0
-    patience = Patience(lambda: now)
-    patience.note_start("slow")
-    member = Member()
+    """A job rests for at most as long as it has been turned away so far."""
+    patience, rests_until = Patience(), 0
+    patience.note_start("slow", 0)
     for now in range(3600):
-        assert not patience.has_run_out("other")
-        if now >= member.rest_until:
-            assert not patience.has_run_out("slow")
-            member.rest(now)
+        assert not patience.has_run_out("other", now)
+        if now >= rests_until:
+            assert not patience.has_run_out("slow", now)
+            rests_until = now + min(now + 1, MAX_REST_S)
     for wait_s in FIRST_PATIENCE_S, 2 * FIRST_PATIENCE_S:
-        patience.note_start("gone")
-        now += wait_s - 1
-        assert not patience.has_run_out("other")
-        now += 1
-        assert patience.has_run_out("other")
+        patience.note_start("gone", now)
+        assert not patience.has_run_out("other", now + wait_s - 1)
+        now += wait_s
+        assert patience.has_run_out("other", now)

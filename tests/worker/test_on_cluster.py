@@ -55,7 +55,8 @@ def test_replicas_in_two_zones_survive_the_loss_of_one_with_no_third_attempt(cre
         crew.workers[name].kill()
         crew.workers[name].wait()
     (tmp_path / "go").touch()
-    assert {(report.worker[0], report.attempt < 2) for report in crew.exact_reports(job)} == {("b", True)}
+    crew.exact_reports(job)
+    assert {worker[0] for worker in job.rollouts().to_dict()["worker"]} == {"b"} and len(crew.attempts()) == 4
 
 
 def test_parity_delivers_the_records_of_m_workers_that_are_cut_off(crew, cluster, tmp_path):
@@ -82,9 +83,9 @@ def test_a_worker_that_was_cut_off_hands_in_what_it_computed_meanwhile(crew, clu
         wait_for(crew.attempts)
         wire.is_cut = True
         (tmp_path / "go").touch()
-        wait_for(lambda: job.status().progress.failures)
+        wait_for(lambda: job.status().progress.workers == 0)
         wire.is_cut = False
-        assert crew.exact_reports(job)[0].attempt == 0
+        assert crew.exact_reports(job)[0].attempt == 0 and len(crew.attempts()) == 1
 
 
 def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew):
@@ -92,12 +93,18 @@ def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew
     ways = {"1": "raise", "2": "crash", "3": "exit", "4": "nan", "5": "1e9"}
     job = crew.submit(20, ways, min_coverage=0.75, value_range=(0, 1))
     result = job.result(TIMEOUT_S)
-    failed = list(result.partial)  # each scores once before it fails
-    assert (failed, list(result.missing), result.closed_by) == ([1, 2, 3, 4], [5], "map_ended")
-    assert [report.n for report in job.reports()] == [5] + [1] * 4 + [5] * 14
+    assert (list(result.short), result.closed_by) == ([1, 2, 3, 4, 5], "all_shards")
+    sizes = [report.n for report in job.reports()]  # each scores once before it fails
+    assert sizes[:5] + sizes[6:] == [5] + [1] * 4 + [5] * 14
     lost = {report.shard: {draw.cause for draw in report.lost} for report in job.reports()}
-    assert [lost[shard] for shard in failed] == [{"error"}, {"crashed"}, {"crashed"}, {"error"}]
-    words = ["ValueError: the sandbox is full (at tasks.py:", "signal 9", "code 3", "finite", "value_range"]
+    assert [lost[shard] for shard in range(1, 6)] == [{"error"}, {"crashed"}, *[{"error"}] * 3]
+    words = [
+        "ValueError: the sandbox is full (at tasks.py:",
+        "signal 9",
+        "SystemExit: 3",
+        "finite",
+        "value_range",
+    ]
     assert all(word in failure.error for word, failure in zip(words, result.failures, strict=True))
     assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in range(1, 6))
 

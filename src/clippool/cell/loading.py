@@ -107,6 +107,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
         on_error,
         None,
         spec.seeded,
+        _by_name(spec, spec.score_on_timeout),
         parity=(policy.data, policy.parity) if (policy := spec.policy).kind == "parity" else None,
     )
     packed = msgspec.msgpack.encode(brief)

@@ -78,7 +78,7 @@ def extend(
 
 def allow_version(
     job_id: JobId,
-    version: Annotated[str, typer.Argument(metavar="VERSION", help="As `clippool workers` shows it.")],
+    version: Annotated[str, typer.Argument(metavar="VERSION", help="As `clippool status JOB` names it.")],
     as_json: AsJson = False,
 ) -> None:
     """Let an open job go on with another version of its task's code."""

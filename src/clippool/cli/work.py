@@ -1,6 +1,7 @@
 """The verb that runs a team's shards, and the one that looks after the fleet."""
 
 import shlex
+from collections import defaultdict
 from typing import Annotated
 
 import typer
@@ -74,15 +75,18 @@ def workers(context: typer.Context, as_json: AsJson = False) -> None:
     if as_json:
         print_json(fleet)
         return
+    codes = defaultdict[str | None, set[str]](set)
+    for one in fleet.workers:
+        codes[one.task].update(filter(None, [one.task_version or one.code]))
     header = "worker", "task", "standing", "slots", "shards", "failures", "speed", "why"
-    print_table(header, map(_row, fleet.workers))
+    print_table(header, (_row(one, len(codes[one.task]) > 1) for one in fleet.workers))
     _print_closed_jobs(fleet.workers)
     if fleet.partial:
         say("Part of the cluster did not answer, so workers or closed jobs may be missing.")
 
 
-def _row(worker: WorkerStatus) -> tuple[object, ...]:
-    version = worker.task_version or worker.code
+def _row(worker: WorkerStatus, shows_code: bool) -> tuple[object, ...]:
+    version = worker.task_version or (shows_code and worker.code)
     task = f"{worker.task} ({version})" if version else worker.task or "-"
     speed = "-" if worker.speed is None else f"{worker.speed:.2f}x"
     slots = (

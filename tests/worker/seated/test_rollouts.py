@@ -113,6 +113,12 @@ async def test_a_task_that_is_not_there_says_why(task, words):
             await rig.running
 
 
+async def test_what_is_no_score_earns_no_declared_score():
+    async with rig_of("run = clippool.rollout(lambda rollout: rollout.params)") as rig:
+        for given in {"pass": math.nan}, {"passed": 1}, "yes", [None]:
+            assert await rig.ended(rig.add(params=given, metrics=("pass",))) == ["LOST ERROR"], given
+
+
 def test_a_rollout_function_does_not_yield():
     with pytest.raises(TypeError, match="does not yield"):
         clippool.rollout(lambda rollout: (yield 1))
