@@ -41,7 +41,7 @@ async def test_a_function_may_give_its_scores_in_any_usual_form():
 async def test_no_score_is_an_error_and_earns_neither_a_zero_nor_a_declared_score():
     ways = {
         "nothing": "NoneType",
-        "empty": "empty",
+        "empty": "0 rollouts",
         "dict": "dict",
         "words": "numbers",
         "frame": "data frame",
