@@ -1,8 +1,8 @@
-"""How soon a cell convicts a broken worker, and how near it comes to convicting a sound one, in virtual time.
+"""How soon a broken worker is convicted, and what sound fleets pay, in virtual time.
 
-    python -m benchmarks.cell_evidence broken|sound RUNS [FIRST_SEED [TRIAL ...]]
+    python -m benchmarks.cell_evidence power|sound RUNS [FIRST_SEED [TRIAL ...]]
 
-Failures take five times as long as passes, tasks differ, and so do the workers' sizes and speeds.
+Failures take five times as long as passes, and a tenth of the draws are preempted.
 """
 
 import os
@@ -12,42 +12,43 @@ from dataclasses import replace
 
 import numpy as np
 
-from tests.cell.suspects import Fleet
+from tests.cell.suspects import TASKS, Faulty
 
+LATE, SOUND = Faulty(breaks_at=30), Faulty(broken=0, speeds=(1, 0.5, 1, 2))
+LARGE_SHARDS = Faulty("alike", "generator", ((32, 100),), (1,) * 8, draw_s=0.2, preempted=0)
 SUITES = {
-    "broken": {
-        "scores zeros": Fleet(keeps=0),
-        "fails half of its passes": Fleet(keeps=0.5),
-        "the same, with one rollout a shard": Fleet(keeps=0.5, per_shard=1),
-        "the same, with preemption": Fleet(keeps=0.5, wave_s=8),
-        "the same, as one of three": Fleet(keeps=0.5, slots=(16, 128, 8)),
-        "the same, as one of three alike": Fleet(keeps=0.5, slots=(32, 32, 32)),
-        "four of twelve score zeros": Fleet(keeps=0, broken=4),
-        "two score zeros, beside a large one": Fleet(keeps=0, broken=2, slots=(16,) * 11 + (160,)),
-        "passes at 0.7 times the rate": Fleet(keeps=0.7),
+    "power": {
+        "half of its passes": LATE,
+        "all of them": replace(LATE, lost_passes=1),
+        "three tenths": replace(LATE, lost_passes=0.3),
+        "half, in shards of 20": replace(LATE, jobs=((250, 20),) * 4),
+        "half, and tasks are all or nothing": replace(LATE, tasks="all or nothing"),
+        "half, as one of three": replace(LATE, slots=(16, 128, 8), preempted=0),
+        "four score zeros": replace(LATE, lost_passes=1, broken=4),
+        "half, in one job of 32 shards of 100": LARGE_SHARDS,
     },
-    "sound": {
-        "uneven speeds": (SOUND := Fleet(rollouts=60_000)),
-        "with preemption": replace(SOUND, wave_s=3),
-        "with heavy tails": replace(SOUND, sigma=1.2),
-        "with large workers": replace(SOUND, slots=(2000, 1000, 2000, 500)),
-        "with few large shards": replace(SOUND, per_shard=2000),
+    "sound": {tasks: replace(SOUND, tasks=tasks) for tasks in TASKS}
+    | {
+        "heavy tails": replace(SOUND, sigma=1.4),
+        "large workers": replace(SOUND, slots=(2000, 1000, 2000, 500), jobs=((6000, 10),), preempted=0),
+        "few large shards": replace(SOUND, jobs=((12, 2000),)),
+        "generators": replace(SOUND, form="generator", slots=(8,) * 12, draw_s=2),
+        "32 shards of 100": replace(LARGE_SHARDS, tasks="a few impossible", broken=0),
     },
 }
 
 
 def main(suite, runs, first_seed=0, *chosen):
-    print(
-        "trial | broken convicted | its median draws by then | sound convicted | their most evidence | draws"
-    )
+    print("trial | convicted | median draws until then | false scores | sound convicted | ", end="")
+    print("their most evidence | replays | draws")
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as processes:
         for name in chosen or SUITES[suite]:
-            fleet = SUITES[suite][name]
-            rows = np.array(list(processes.map(fleet.run, range(first_seed, first_seed + runs))))
-            caught = rows[rows[:, 0] > 0, 0]
+            found = processes.map(SUITES[suite][name].run, range(first_seed, first_seed + runs))
+            delays, false, wrong, most, replays, draws = np.transpose(list(found))
             print(
-                f"{name} | {len(caught)} of {runs} | {np.median(caught) if len(caught) else 0:.0f} | "
-                f"{rows[:, 1].sum():.0f} | {rows[:, 2].max():.1f} | {rows[:, 3].sum():,.0f}",
+                f"{name} | {np.isfinite(delays).sum()} of {runs} | {np.median(delays):.0f} |",
+                f"{false.mean():.0f} | {wrong.sum():.0f} | {most.max():.1f} |",
+                f"{replays.sum() / draws.sum():.2%} | {draws.sum():,.0f}",
                 flush=True,
             )
 

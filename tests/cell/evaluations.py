@@ -18,6 +18,10 @@ from tests.cell.world import World
 from tests.protocol.drawn import sealed_of
 
 
+def result_of(job):
+    return conclude(sealed_of(job.spec, Reports(draws=job.draws(job.rows.keys() - job.void))), 3).job.result
+
+
 class Figures(NamedTuple):
     bias: float
     covers: float
@@ -114,7 +118,7 @@ class Evaluation:
     def _judge(self, job, firsts):
         scores = np.array(firsts)[:, 0].reshape(self.shards, -1)
         sound = pool(*np.array([summarize(row) for row in scores]).T, value_range=job.spec.value_range)
-        result = conclude(sealed_of(job.spec, Reports(draws=job.draws())), 3).job.result
+        result = result_of(job)
         low, high = result.interval
         covers = low <= (self.mean_s if self.score == "cost" else 0.7) <= high
         return (

@@ -1,61 +1,114 @@
-"""Fleets of uneven workers, of which the first few may score wrongly."""
+"""A stream of jobs on a fleet whose first few workers may score wrongly, in virtual time."""
 
+import math
 from dataclasses import dataclass
+from random import Random
 from typing import NamedTuple
 
+from clippool.cell.trials import FIRST_REPLAY
 from tests.cell.fleet import Run
 from tests.cell.world import World
 
+# Each gives one task's pass rate.
+TASKS = {
+    "alike": lambda random: 0.6,
+    "spread": lambda random: random.uniform(0.25, 0.75),
+    "all or nothing": lambda random: random.betavariate(0.3, 0.3),
+    "a few impossible": lambda random: 0.95 * (random.random() > 0.05),
+    "rare passes": lambda random: random.betavariate(0.3, 4),
+}
+
 
 class Findings(NamedTuple):
-    caught_after: int  # a broken worker's draws that had begun when all were convicted, or 0
+    delay: float  # the most draws that a broken worker began for jobs until it was convicted, or inf
+    false_scores: int  # that results count
     wrongly_convicted: int
     most_evidence: float  # against any sound worker
+    replays: int
     draws: int
 
 
-@dataclass(frozen=True)
-class Fleet:
-    keeps: float = 1  # the share of its passes that a broken worker reports
+@dataclass
+class Faulty:
+    """From `breaks_at` to `mended_at`, the first workers score a share of their passes as failures."""
+
+    tasks: str = "spread"
+    form: str = "rollout"
+    jobs: tuple[tuple[int, int], ...] = ((400, 1), (100, 4), (50, 10), (30, 20)) * 7
+    slots: tuple[int, ...] = (48,) * 12
+    speeds: tuple[float, ...] = (1,)  # the workers have them in turn
     broken: int = 1
-    slots: tuple[int, ...] = (16, 32, 8, 16, 64, 24, 16, 8, 32, 16, 4, 48)
-    slownesses: tuple[float, ...] = ()  # by default at random, up to 2.5
-    rollouts: int = 30_000
-    per_shard: int = 10
-    sigma: float = 0.5
-    wave_s: float = 0  # between waves of three workers, which spare the first three
+    lost_passes: float = 0.5
+    breaks_at: float = 0
+    mended_at: float = math.inf
+    draw_s: float = 10
+    sigma: float = 0.8
+    preempted: float = 0.1  # of the draws, but never on the first four workers
+    moves_every_s: float = math.inf
+    redundancy: str = "hedge"
 
-    def run(self, seed):
-        def task(held, random):
-            passes = random.random() < rates[held.shard]
-            seconds = random.lognormvariate(0, self.sigma) * (0.5 if passes else 2.5)
-            return Run(seconds, (passes and (held.worker not in broken or random.random() < self.keeps),))
-
-        def preempt():
-            for worker in random.sample([one for one in world.workers[3:] if one.is_alive], 3):
-                worker.die()
-                world.worker(worker.slots, slowness=worker.slowness)
-            world.at(world.now + self.wave_s, preempt)
-
-        world = World(task, seed, is_checked=False, turn_s=0.1)
-        random, shards = world.random, self.rollouts // self.per_shard
-        rates = [random.betavariate(1.2, 0.8) for _ in range(shards)]
-        slownesses = self.slownesses or [2.5 ** random.random() for _ in self.slots]
-        fleet = [world.worker(slots, slowness=one) for slots, one in zip(self.slots, slownesses, strict=True)]
-        broken = fleet[: self.broken * (self.keeps < 1)]
-        names = {one.info.name for one in broken}
-        job, most, found = world.submit(shards, self.per_shard), 0, set()
-        if self.wave_s:
-            world.at(world.now + self.wave_s, preempt)
-        while not (job.over_at or (is_caught := names and names <= found)):
+    def run(self, seed=0):
+        random, self.rates, self.false = Random(seed), {}, set()
+        self.world = world = World(self._draw, seed, is_checked=False, turn_s=min(self.draw_s / 10, 0.2))
+        for at, slots in enumerate(self.slots):
+            world.worker(slots, str(at), slowness=1 / self.speeds[at % len(self.speeds)], form=self.form)
+        world.run(1)
+        self.began_at, names, most = world.now, {str(at) for at in range(self.broken)}, 0
+        for shards, rollouts in self.jobs:
+            job = world.submit(shards, rollouts, deadline_s=86_400, redundancy=self.redundancy)
+            self.rates[job.id] = [TASKS[self.tasks](random) for _ in range(shards)]
+        self._preempt(0)
+        world.at(world.now + self.moves_every_s, self._move)
+        while not all(job.over_at for job in world.jobs.values()):
             world.run(0.3)
-            found = {one.worker for one, _ in world.convictions}
             accounts = world.cell._state.accounts
             most = max(
-                [
-                    most,
-                    *(accounts.level[row] for (name, _), row in accounts.rows.items() if name not in names),
-                ]
+                [most, *(accounts.level[at] for (name, _), at in accounts.rows.items() if name not in names)]
             )
-        own = sum(one.worker in broken for one in world.starts) // self.broken
-        return Findings(own * bool(is_caught), len(found - names), most, len(world.starts))
+        world.audit()
+        caught_at = {verdict.worker: at for verdict, at in reversed(world.convictions)}
+        bad = [one for one in world.starts if not one.is_trial and self._is_broken(one, one.began_at)]
+        delays = [
+            sum(one.worker.info.name == name and one.began_at < caught_at[name] for one in bad)
+            if name in caught_at
+            else math.inf
+            for name in names
+        ]
+        counted = {(job.id, *row[1:3]) for job in world.jobs.values() for row in job.counted().values()}
+        replays = sum(one.draw >= FIRST_REPLAY for one in world.starts)
+        wrongly = len(caught_at.keys() - names)
+        return Findings(
+            max(delays, default=0), len(counted & self.false), wrongly, most, replays, len(world.starts)
+        )
+
+    @property
+    def convicted(self):
+        return sorted(int(verdict.worker) for verdict, _ in self.world.convictions)
+
+    def _is_broken(self, held, now):
+        return (
+            int(held.worker.info.name) < self.broken
+            and self.breaks_at <= now - self.began_at < self.mended_at
+        )
+
+    def _draw(self, held, random):
+        passes = random.random() < self.rates[held.brief.id][held.shard]
+        seconds = (
+            self.draw_s * (1 if passes else 5) / 3 * random.lognormvariate(-(self.sigma**2) / 2, self.sigma)
+        )
+        if passes and self._is_broken(held, self.world.now) and random.random() < self.lost_passes:
+            passes = self.false.add((held.brief.id, held.rollout, held.draw))
+        return Run(seconds, (bool(passes),))
+
+    def _preempt(self, count):
+        world = self.world
+        for worker in world.random.sample([one for one in world.workers[4:] if one.is_alive], count):
+            worker.die()
+            world.worker(worker.slots, str(len(world.workers)), slowness=worker.slowness, form=self.form)
+        if self.preempted:
+            wait_s = world.random.expovariate(self.preempted * len(self.slots) / 3 / self.draw_s)
+            world.at(world.now + wait_s, self._preempt, 3)
+
+    def _move(self):
+        self.world.new_leader()
+        self.world.at(self.world.now + self.moves_every_s, self._move)
