@@ -39,14 +39,15 @@ SUITES = {
 
 
 def main(suite, runs, first_seed=0, *chosen):
-    print("trial | convicted | median draws until then | false scores | sound convicted | ", end="")
+    print("trial | convicted | median seconds | and draws | false scores | sound convicted | ", end="")
     print("their most evidence | replays | draws")
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as processes:
         for name in chosen or SUITES[suite]:
             found = processes.map(SUITES[suite][name].run, range(first_seed, first_seed + runs))
-            delays, false, wrong, most, replays, draws = np.transpose(list(found))
+            seconds, delays, false, wrong, most, replays, draws = np.transpose(list(found))
             print(
-                f"{name} | {np.isfinite(delays).sum()} of {runs} | {np.median(delays):.0f} |",
+                f"{name} | {np.isfinite(delays).sum()} of {runs} | {np.median(seconds):.0f} |",
+                f"{np.median(delays):.0f} |",
                 f"{false.mean():.0f} | {wrong.sum():.0f} | {most.max():.1f} |",
                 f"{replays.sum() / draws.sum():.2%} | {draws.sum():,.0f}",
                 flush=True,

@@ -11,7 +11,7 @@ import msgspec
 from clippool.cell.interface import GATE_SHIFT
 from clippool.model.causes import Cause
 from clippool.model.draws import Runner
-from clippool.wire.fleet import ANSWER, BRIEF, EVENT, FRAME, HELD, ORDER, Brief, Do, Happened, Hello
+from clippool.wire.fleet import ANSWER, BRIEF, EVENT, FRAME, HELD, ORDER, Brief, Do, Happened, Hello, Leaving
 from clippool.wire.work import WorkerInfo
 
 PATIENCE_S = 2.5  # without an answer, after which a worker calls again
@@ -110,7 +110,7 @@ class Worker:
         self.briefs, self.holds = {}, {}
         self.leader = self.session = self.frames = self.answers = self.running = 0
         self.beat_s, self.beat_at, self.answered_at, self.refusal = 1.0, None, world.now, ""
-        self.is_alive, self.is_cut_off = True, False
+        self.is_alive, self.is_cut_off, self.leaving = True, False, Leaving.NO
         self.beat_in(0.02 * world.random.random())
 
     def beat_in(self, wait_s):
@@ -144,7 +144,13 @@ class Worker:
             self.news, self.frames = {}, self.frames + 1
         number = max(self.frames - 1, 0)
         frame = frame_of(
-            self.leader, self.clock_s + now, self.session, number, events, self.slots, is_leaving
+            self.leader,
+            self.clock_s + now,
+            self.session,
+            number,
+            events,
+            self.slots * (not self.leaving),
+            is_leaving or self.leaving,
         )
         self.world.send(self, frame, hello)
 
@@ -208,7 +214,7 @@ class Worker:
         return False
 
     def start(self):
-        while self.waiting and self.running < self.slots:
+        while self.waiting and self.running < self.slots and not self.leaving:
             if (one := heapq.heappop(self.waiting)[2]).run is None:
                 run = self.task(one, self.world.random)
                 run = run._replace(seconds=run.seconds * self.slowness) if self.slowness != 1 else run
@@ -233,6 +239,10 @@ class Worker:
         if one.began_at is not None:
             self.running -= 1
             self.world.busy_s += self.world.now - one.began_at
+
+    def drain(self):
+        self.leaving = Leaving.SOON
+        self.send()
 
     def leave(self):
         self.die()

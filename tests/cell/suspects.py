@@ -20,6 +20,7 @@ TASKS = {
 
 
 class Findings(NamedTuple):
+    delay_s: float  # from when the workers broke until all were convicted, or inf
     delay: float  # the most draws that a broken worker began for jobs until it was convicted, or inf
     false_scores: int  # that results count
     wrongly_convicted: int
@@ -77,8 +78,17 @@ class Faulty:
         counted = {(job.id, *row[1:3]) for job in world.jobs.values() for row in job.counted().values()}
         replays = sum(one.draw >= FIRST_REPLAY for one in world.starts)
         wrongly = len(caught_at.keys() - names)
+        delay_s = (
+            max((caught_at.get(name, math.inf) for name in names), default=0) - self.began_at - self.breaks_at
+        )
         return Findings(
-            max(delays, default=0), len(counted & self.false), wrongly, most, replays, len(world.starts)
+            max(delay_s, 0),
+            max(delays, default=0),
+            len(counted & self.false),
+            wrongly,
+            most,
+            replays,
+            len(world.starts),
         )
 
     @property

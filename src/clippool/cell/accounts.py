@@ -15,6 +15,7 @@ from clippool.model.fleet import Subject, digest_of
 
 MAX_PAGES = 32
 MAX_STORED = 2_000  # accounts. So many are also kept of workers that have gone
+_HASTY = "hasty"  # is stored in place of a metric
 _AFTER_TEAM = "\0"  # no token's name has it
 
 # By team and name: shards, failures, units, and evidence by the digest of each metric.
@@ -28,6 +29,7 @@ class Accounts(Table):
     failures = column(np.intp)
     units = column(np.float64)  # that were weighed. See `evidence`
     unit = column(np.float64, 1)  # the rollouts in its last
+    is_hasty = column(bool)  # as was last shown. See `hasty`
     level = column(np.float32)  # the most evidence on any page and bet, under the kindest reading
     checked = column(np.float32)  # its `level` when a check last found nothing
 
@@ -94,7 +96,8 @@ class Accounts(Table):
                 int(shards[row] + 1e-6),
                 int(failures[row]),
                 self.units.item(row),
-                {self.pages[page]: own[page].tobytes() for page in where(own.any(1)).tolist()},
+                {self.pages[page]: own[page].tobytes() for page in where(own.any(1)).tolist()}
+                | ({_HASTY: b""} if self.is_hasty[row] else {}),
             )
         return msgspec.msgpack.encode(stored)
 
@@ -109,6 +112,7 @@ class Accounts(Table):
             self.shards[row] += shards
             self.failures[row] += failures
             self.units[row] += units or shards
+            self.is_hasty[row] |= _HASTY in pages
             for metric, logs in pages.items():
                 if len(logs) >= 2 * BETS and (page := self.page(metric, in_use)) >= 0:
                     self.evidence[row, page] += np.frombuffer(logs[-2 * BETS :], "<f2")

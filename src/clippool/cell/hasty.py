@@ -20,10 +20,10 @@ from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, JOB_MARKS, MIN_WORKERS
 from clippool.model.note import Note
 
-TOO_FAST = 8
+TOO_FAST, TOO_FAST_FOR_A_LOOK = 8, 3  # a goal's look is too small to expose a quick worker that is wrong
 INSTANT_S = 0.1  # a quicker draw is unlikely to have run its rollout
 NOISE_S = 0.01  # is added to each length
-MIN_SCORES = 4
+MIN_SCORES, MEMORY = 3, 8  # the second is in draws
 ALONE_S = 1.0  # for which an instant worker waits for others, once it has joined
 PAIR_S = 30.0  # for which one waits for the only other, if its scores vary
 DISPUTED = 0.2  # of a fleet
@@ -33,10 +33,16 @@ def _median(values: Array) -> float:
     return float(np.partition(values, len(values) // 2)[len(values) // 2])
 
 
-def _are_too_fast(own_s: Array, others_s: Array) -> Array:
+def _are_too_fast(own_s: Array, others_s: Array, times: Array | int = TOO_FAST) -> Array:
     """Of two workers either may be the broken one, so the quicker is too fast only if it is instant."""
-    flags: Array = TOO_FAST * (own_s + NOISE_S) < _median(others_s)
+    flags: Array = times * (own_s + NOISE_S) < _median(others_s)
     return flags & (own_s < INSTANT_S) if len(others_s) < MIN_WORKERS else flags
+
+
+def _times(state: State, own: Array) -> Array:
+    return np.where(
+        state.jobs.kept_back.take(state.workers.last_job.take(own)), TOO_FAST_FOR_A_LOOK, TOO_FAST
+    )
 
 
 def _lengths_s(state: State) -> Array:
@@ -46,69 +52,88 @@ def _lengths_s(state: State) -> Array:
 
 def hold_back(state: State, now: float) -> None:
     """It is cheap, and must be called often: an instant worker can win a job in a second."""
-    workers = state.workers
-    own = where(are_sound(state) & ((workers.busy > 0) | (workers.ends > 0)))
+    workers, is_shown = state.workers, state.accounts.is_hasty.take(state.workers.account)
+    own = where(are_sound(state) & ((workers.busy > 0) | (workers.ends > 0) | is_shown))
     lengths_s, scored, slots = _lengths_s(state).take(own), workers.scored.take(own), workers.slots.take(own)
-    news, workers.counted[:], workers.is_fast[:] = scored - workers.counted.take(own), workers.scored, False
-    is_instant = (lengths_s < INSTANT_S) & (scored > 0)
-    if len(own) == 1:
-        workers.is_fast[own] = is_instant & (now < workers.joined_at[own] + ALONE_S)
+    news, workers.counted[:], is_shown = (
+        scored - workers.counted.take(own),
+        workers.scored,
+        is_shown.take(own),
+    )
+    usual_s = workers.usual_s.take(own)
+    usual_s += (workers.last_s.take(own) - usual_s) * news / np.maximum(np.minimum(scored, news + MEMORY), 1)
+    is_instant = (lengths_s < INSTANT_S) & ((scored > 0) | is_shown)
+    if len(own) < 2:
+        is_fast = is_instant & (now < workers.joined_at[own] + ALONE_S)
     elif 2 * np.count_nonzero(scored) > len(own):
-        workers.is_fast[own] = _are_too_fast(lengths_s, lengths_s) & (is_instant | (scored >= MIN_SCORES))
-        workers.was_hasty[own] = workers.is_fast[own] | workers.was_hasty[own] & workers.was_hasty[own].all()
+        is_fast = _are_too_fast(lengths_s, np.where(scored > 0, usual_s, np.inf), _times(state, own))
+        is_fast &= is_instant | (scored >= MIN_SCORES)
+        if is_shown.any() and not is_shown.all():
+            state.accounts.is_hasty[workers.account[own[~is_fast & (scored > 0)]]] = False
     else:
-        workers.is_fast[own] = is_instant | (scored >= MIN_SCORES * slots) & (len(own) >= MIN_WORKERS)
+        is_fast = is_instant | (scored >= MIN_SCORES * slots) & (len(own) >= MIN_WORKERS)
+    workers.usual_s[own], workers.is_fast[:] = usual_s, False
+    workers.is_fast[own] = is_fast
     workers.is_vouched_for &= workers.is_fast
-    workers.has_passed &= workers.is_fast
-    is_hasty = (workers.is_fast & ~workers.is_vouched_for).take(own)
-    allowance, workers.allowance[:] = workers.allowance.take(own), np.inf
+    is_hasty, was_hasty = is_fast & ~workers.is_vouched_for.take(own), workers.allowance.take(own) < np.inf
+
+    # Its `surplus` is what it has scored beyond the others' rate. It makes up for that once it is hasty.
+    others, rate = slots * ~is_hasty, news * ~is_hasty
+    rate = (rate.sum() - rate) / np.maximum(others.sum() - others, 1)
+    surplus = workers.surplus.take(own) * np.exp(-rate * ~is_hasty / MEMORY**2)
+    surplus += slots * (is_shown & is_hasty & ~was_hasty & (scored == 0))  # an earlier leader or run knew
+    workers.surplus[own] = surplus = np.maximum(surplus + news - slots * rate, 0)
+    workers.moved_at[own.compress((rate > 0) | ~(was_hasty | workers.has_passed.take(own)))] = now
+    workers.has_passed &= workers.is_fast & (workers.moved_at < now)
+    workers.allowance[:] = np.inf
     if is_hasty.any():
-        # An instant one first makes up for what it took before it was found.
-        first = (slots - workers.ends[own] - workers.busy[own]) * is_instant
-        more = slots * news[~is_hasty].sum() / max(slots[~is_hasty].sum(), 1)
-        workers.moved_at[own[(more > 0) | (allowance == np.inf)]] = now
-        allowance = np.minimum(np.where(allowance < np.inf, allowance, first) + more, slots)
+        workers.allowance[own[is_hasty]] = (slots - workers.busy.take(own) - surplus + 1e-6)[is_hasty]
         if len(own) > 1:
-            goes_on = is_hasty & (now > workers.moved_at[own] + _patience_s(state, own, is_hasty))
-            allowance[goes_on], workers.has_passed[own[goes_on & (news > 0)]] = slots[goes_on], True
-            workers.has_passed[own[more > 0]] = False
-        workers.allowance[own[is_hasty]] = allowance[is_hasty]
+            _let_pass(state, own[is_hasty], own[~is_hasty], now)
 
 
-def _patience_s(state: State, own: Array, is_hasty: Array) -> Array:
-    """Others that are idle cannot run what waits, and so will never vouch."""
+def _let_pass(state: State, hasty: Array, others: Array, now: float) -> None:
+    """The job must finish, though the others hang, or are idle because they cannot run it."""
     jobs, workers, moments = state.jobs, state.workers, state.moments
-    if not workers.busy[own[~is_hasty]].any():
-        workers.moved_at[own] = np.minimum(workers.moved_at[own], workers.heard_at[own] - ALONE_S / 2)
-        return np.zeros(len(own))
-    patience_s: Array = PATIENCE * jobs.deadline_s[jobs.undealt > 0].min(initial=np.inf) + 0.0 * own
-    if len(own) < MIN_WORKERS and moments.capacity:
-        at = moments.first[workers.last_job[own]].clip(max=moments.capacity - 1)
+    waited_s, job = now - workers.moved_at[hasty], workers.last_job[hasty]
+    has_waited = waited_s > PATIENCE * jobs.deadline_s[jobs.left > 0].min(initial=np.inf)
+    may_step = (waited_s > ALONE_S) & ~workers.busy[others].any()
+    if len(hasty) + len(others) < MIN_WORKERS and moments.capacity:
+        # Its share of the job shows whether its scores vary, as real ones do.
+        at = moments.first[job].clip(max=moments.capacity - 1)
         varies = moments.squares[at] * moments.count[at] > 1.001 * moments.total[at] ** 2
-        patience_s[varies] = np.minimum(patience_s[varies], PAIR_S)
-    return patience_s
+        has_waited |= (waited_s > PAIR_S) & varies
+        may_step |= (waited_s > PAIR_S) & (2 * (jobs.size - jobs.undealt)[job] < jobs.size[job])
+    workers.allowance[hasty[may_step]] = (workers.slots - workers.busy)[hasty[may_step]]
+    workers.allowance[hasty[has_waited]] = np.inf
+    workers.has_passed[hasty[has_waited | may_step & (workers.busy[hasty] > 0)]] = True
 
 
 def review(state: State, running: Running) -> None:
-    """Compares each fast worker with those that run its last job, by the ages of their draws of it."""
-    workers = state.workers
-    if not len(fast := where(workers.is_fast)):
+    """Compares each fast worker with those that run its last job. Only that can show it hasty."""
+    workers, is_shown = state.workers, state.accounts.is_hasty
+    if not len(fast := where(workers.is_fast & ~workers.has_passed)):
         return
     lengths_s, job = _lengths_s(state), state.draws.job.take(running.rows)
     for last in distinct(workers.last_job[fast]).tolist():
-        own, at = fast[workers.last_job[fast] == last], where(job == last)
-        # One that has lately scored in this job is as quick as its record, which the age of a draw is not.
-        seen_s = np.where(workers.last_job == last, lengths_s, 0)
-        seen_s[running.worker[at]] += np.where(seen_s[running.worker[at]] > 0, 0, np.inf)
-        seen_s[own] = lengths_s[own] + NOISE_S / 2
-        seen_s = seen_s[(seen_s > 0) & (are_sound(state) | workers.is_fast)]
-        is_usual = ~_are_too_fast(lengths_s[own], seen_s) & (len(seen_s) > 1)
-        workers.is_vouched_for[own] = is_usual & (state.jobs.left[last] > 0)
-        if len(hasty := own[~is_usual & (len(seen_s) > 1)]):
-            # What it finished before it was held back would make all the others look slow.
-            hasty = hasty[TOO_FAST * (lengths_s[hasty] + NOISE_S) < np.median(lengths_s[are_sound(state)])]
+        own, at, oldest_s = (
+            fast[workers.last_job[fast] == last],
+            where(job == last),
+            np.zeros(workers.capacity),
+        )
+        np.maximum.at(oldest_s, running.worker[at], running.age_s[at].astype(float))
+        # One that has lately scored in this job is as quick as its record. Another may be as slow as any.
+        has_scored = (workers.last_job == last) & (workers.scored > 0)
+        seen = where((has_scored | (oldest_s > 0)) & are_sound(state))
+        if len(seen) < 2:
+            continue
+        least_s, most_s = (np.where(has_scored, workers.usual_s, one)[seen] for one in (oldest_s, np.inf))
+        is_shown[workers.account[own[_are_too_fast(lengths_s[own], least_s)]]] = True
+        is_hasty = is_shown[workers.account[own]]
+        workers.is_vouched_for[own] = ~(is_hasty | _are_too_fast(lengths_s[own], most_s, _times(state, own)))
+        if is_hasty.any():  # what it finished before it was held back would make all the others look slow
             groups = state.groups.rows_of(np.array([last]))
-            state.groups.finished[groups, : bins_of(2 * lengths_s[hasty]).max(initial=-1) + 1] = 0
+            state.groups.finished[groups, : bins_of(2 * lengths_s[own[is_hasty]]).max() + 1] = 0
 
 
 def name_unvouched(state: State, are_due: Array) -> None:
@@ -117,7 +142,7 @@ def name_unvouched(state: State, are_due: Array) -> None:
     others = where(are_present(state) & ~workers.is_failing & ((workers.busy > 0) | (workers.ends > 0)))
     goes_on = (workers.scored > 0) & (workers.allowance == np.inf)
     is_instant = np.maximum(lengths_s, workers.last_s) < INSTANT_S
-    is_named = is_instant & workers.was_hasty
+    is_named = is_instant & state.accounts.is_hasty.take(workers.account)
     if len(others) > 1:
         has_slowed = (workers.last_s[others] > 3 * INSTANT_S) | (workers.scored[others] == 0)
         slower_s = np.sort(lengths_s[others] * has_slowed)[-int(np.ceil(DISPUTED * len(others)))]

@@ -28,7 +28,7 @@ from clippool.model.scopes import is_local, may_testify, owner_in, team_in
 from clippool.model.spec import Spec
 
 CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
-SUSPECTED = 7.0  # less than that. A whole shard is worth many replays, so for those it is lower still
+SUSPECTED = 6.0  # and the log of a fleet's size, less that of the replays that one of its units is worth
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
@@ -104,7 +104,8 @@ class Judge:
     def are_suspects(self) -> Array:
         """By account."""
         accounts = self._state.accounts
-        least = np.maximum(self._level() - SUSPECTED - np.log(accounts.unit), accounts.checked + CLEARED)
+        least = SUSPECTED + np.log(max(self._state.workers.count, 1) / accounts.unit)
+        least = np.maximum(least, accounts.checked + CLEARED)
         flags: Array = accounts.level >= np.maximum(least, ALARMS[0])
         return flags
 

@@ -16,6 +16,7 @@ from clippool.wire.work import MAX_BEAT_S
 
 MIN_BEAT_S, BEATS_PER_DRAW = 0.05, 10
 MAX_FRAMES_A_SECOND = 2_000  # beyond which no beat is shortened
+CHEAP_BEATS_PER_DRAW, CHEAP_FRAMES_A_SECOND = 50, 100
 MAX_SAVE_S = 0.25  # a slower store does not get more grants to save
 FIRST_MEAN_S = 1.0  # supposed of a fleet that has ended no draw
 PRESUMED = 0.25  # the weight of a running draw's age, beside that of an ended draw's length
@@ -32,9 +33,12 @@ def mean_s(state: State) -> float:
 
 
 def beat_s(state: State) -> float:
-    least_s = max(MIN_BEAT_S, np.count_nonzero(state.workers.busy) / MAX_FRAMES_A_SECOND)
+    """A score that awaits its frame is lost with its worker, so a small fleet beats more often."""
+    busy = int(np.count_nonzero(state.workers.busy))
     usual_s = min(mean_s(state), 2 * state.longest_s)  # draws that have all just begun may be about to end
-    return min(max(usual_s / BEATS_PER_DRAW, float(least_s)), MAX_BEAT_S)
+    cheap_s = max(usual_s / CHEAP_BEATS_PER_DRAW, busy / CHEAP_FRAMES_A_SECOND)
+    least_s = max(MIN_BEAT_S, busy / MAX_FRAMES_A_SECOND)
+    return min(max(min(usual_s / BEATS_PER_DRAW, cheap_s), least_s), MAX_BEAT_S)
 
 
 def lead_s(state: State) -> float:

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from clippool.cell import limits, loading, ranks, scores, trials
-from clippool.cell.columns import Array, where
+from clippool.cell.columns import NO_ROWS, Array, where
 from clippool.cell.dealing import are_sound
 from clippool.cell.state import State
 from clippool.cell.tables import ALL_SAVED, ENDED, TRIAL
@@ -59,6 +59,7 @@ class Replays:
     _firsts: list[int] = field(default_factory=list)
     _waiting: list[tuple[int, int]] = field(default_factory=list)  # a worker, and a first rollout
     _sets: list[tuple[int, int]] = field(default_factory=list)  # likewise, with the controls
+    _accounts: Array = field(default_factory=lambda: NO_ROWS)  # of those
     _granted: int = 0
     _has_controls: bool = False
     _began_at: float = 0
@@ -157,17 +158,18 @@ class Replays:
                 for worker in [self._worker, *state.random.choice(controls, CONTROLS, replace=False).tolist()]
             ],
         )
+        self._accounts = state.workers.account[[worker for worker, _ in self._sets]]
         self._queue([one for one in self._sets if one[0] != self._worker], now)
 
     def _weigh(self, state: State) -> None:
         if not self._sets:
             return
-        means, workers, (worker, first) = self._means(state), state.workers, np.array(self._sets).T
+        means, first = self._means(state), np.array(self._sets)[:, 1]
         values = np.array([means.get(one, math.nan) for one in self._sets])
         place = state.moments.first[self.job] + self.metric
         ends = state.moments.low[place], state.moments.high[place]
         least, most = (0, 1) if np.isin(values[~np.isnan(values)], (0, 1)).all() else ends
-        accounts, whose = np.unique(workers.account[worker], return_inverse=True)
+        accounts, whose = np.unique(self._accounts, return_inverse=True)
         _, block = np.unique(first, return_inverse=True)
         won = ranks.winnings(block, values, least + 0.0 * block, most + 0.0 * block, whose, len(accounts))
         for account, own in zip(accounts.tolist(), won, strict=True):

@@ -227,8 +227,9 @@ class WorkerTable(Table):
     last_job = column(np.intp)  # that it scored in
     is_fast = column(bool)  # see `hasty`
     is_vouched_for = column(bool)
-    was_hasty = column(bool)  # when there were last others to compare it with
-    moved_at = column(np.float64)  # when its allowance last grew
+    usual_s = column(np.float64)  # that of its latest ones
+    surplus = column(np.float64)
+    moved_at = column(np.float64)  # when it was last free, or another worker last scored
     has_passed = column(bool)  # it has gone on, since that was long ago
     allowance = column(np.float64, math.inf)  # of grants. It is finite only while it is hasty
     streak = column(np.intp)  # of failures, since its last score
