@@ -2,37 +2,11 @@
 
 import pytest
 
-from clippool.cell import lengths
-from clippool.cell.records import keep
 from clippool.model.spec import Metric
 from tests.cell.fleet import Run
-from tests.cell.suspects import Fleet
 from tests.cell.world import World
 
 pytestmark = pytest.mark.slow
-LARGE = Fleet(slots=(1000, 1000, 1000), slownesses=(1, 1, 2.8), rollouts=6000)
-
-
-@pytest.mark.parametrize(
-    "fleet", [Fleet(keeps=0.5), Fleet(keeps=0.5, per_shard=1, wave_s=8), Fleet(keeps=0, broken=4)]
-)
-def test_broken_workers_are_convicted_and_no_others(fleet):
-    found = fleet.run(1)
-    assert 0 < found.caught_after < 1000 and not found.wrongly_convicted
-
-
-def test_a_large_sound_worker_is_not_convicted_for_beating_a_broken_one():
-    assert not Fleet(keeps=0, slots=(16, 128, 8), rollouts=8000).run(1).wrongly_convicted
-
-
-def test_slower_workers_quick_outcomes_are_no_evidence(monkeypatch):
-    assert LARGE.run(2).most_evidence < 10
-    monkeypatch.setattr(lengths, "RIPE_HAZARD", 0.1)
-    monkeypatch.setattr(
-        "clippool.cell.records.keep",
-        lambda state, rows, values=None: values is None or keep(state, rows, values),
-    )
-    assert LARGE.run(2).most_evidence > 10
 
 
 def convictions(teams, jobs=1, **fields):

@@ -16,6 +16,8 @@ from clippool.wire.work import MAX_BEAT_S
 MAX_GRANTS = 10_000  # of a turn
 BEHIND_S = 0.5  # a leader that reads frames later than this fills no spare seats, and grants ever less
 MISSED_S = 2.5 * MAX_BEAT_S  # a worker that has been silent for longer gets no grants
+FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
+OUTLASTING = 2  # times a slow worker's draw, for which a job's queue must last if it is to help
 USUAL, SOON, FIRST = range(
     3
 )  # urgencies: the second is a rerun's or a small job's, and the third by priority
@@ -76,6 +78,17 @@ class Dealer:
                 )
                 if (are_left := (self.supply > 0) & (sound_workers(state) == 0)).any():
                     self.fill(room, are_left, now)
+                if (helps := is_slow & (workers.slowness <= FAR_SLOWER)).any():  # and those that outlast them
+                    room = np.maximum(workers.slots - workers.busy, 0) * (helps & ~workers.is_failing)
+                    least = OUTLASTING * workers.slowness[helps].max() * (workers.slots @ are_sound(state))
+                    if (
+                        are_long := (self.supply > 0)
+                        & (
+                            jobs.undealt - jobs.kept_back
+                            > least * jobs.shard_cards ** workers.runs_shards[helps].any()
+                        )
+                    ).any():
+                        self.fill(room * workers.is_linked, are_long, now)
 
     def _waiting(self, fresh: Array, now: float) -> Array:
         """By job: the grants that it wants, with so many from its deck."""

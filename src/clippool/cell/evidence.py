@@ -54,7 +54,13 @@ class _Units(NamedTuple):
 
 def note_old(state: State, running: Running) -> None:
     """A draw that is ripe and runs on has no score for the test."""
-    draws, old = state.draws, running.rows.compress(running.age_s >= state.groups.ripe_s.take(running.group))
+    draws, old = (
+        state.draws,
+        running.rows.compress(
+            running.age_s
+            >= state.groups.ripe_s.take(running.group) * state.workers.slowness.take(running.worker)
+        ),
+    )
     is_due = (draws.phase.take(old) == OPEN) & ~draws.is_recorded.take(old)
     records.keep(state, old.compress(is_due & ~state.workers.runs_shards.take(draws.worker.take(old))))
 
@@ -73,14 +79,15 @@ def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weigh
         kept = kept.compress(only.take(kept["job"]) & (jobs.weighed != jobs.serial).take(kept["job"]))
     job, worker = kept["job"].astype(np.intp), kept["worker"].astype(np.intp)
     is_valid = (jobs.serial.take(job) == kept["serial"]) & (jobs.weighed != jobs.serial).take(job)
-    is_valid &= (workers.slowness == 1).take(worker)
     is_valid &= state.eligibility.allowed[workers.kind.take(worker), jobs.audience.take(job)]
     has_ended, is_run = (jobs.left == 0).take(job), workers.runs_shards.take(worker)
     is_valid &= (jobs.stage == ACTIVE).take(job) & (kept["is_first"] | ~_are_whole(state, job, worker))
     is_ripe = has_ended & (are_present(state).take(worker) | is_run)
     if not has_ended.all():
         ripe_s = state.groups.ripe_s.take(state.groups.first.take(job) + kept["group"], mode="clip")
-        is_ripe |= ~is_run & (workers.clock_s.take(worker) - kept["began"] >= ripe_s)
+        is_ripe |= ~is_run & (
+            workers.clock_s.take(worker) - kept["began"] >= ripe_s * workers.slowness.take(worker)
+        )
         if is_run.any():
             is_ripe |= is_run & _are_ripe_runs(state, kept)
     at, units = _units(state, kept, where(is_valid & is_ripe))

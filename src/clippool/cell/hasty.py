@@ -53,6 +53,7 @@ def _lengths_s(state: State) -> Array:
 def hold_back(state: State, now: float) -> None:
     """It is cheap, and must be called often: an instant worker can win a job in a second."""
     workers, is_shown = state.workers, state.accounts.is_hasty.take(state.workers.account)
+    workers.was_hasty[:] = is_shown
     own = where(are_sound(state) & ((workers.busy > 0) | (workers.ends > 0) | is_shown))
     lengths_s, scored, slots = _lengths_s(state).take(own), workers.scored.take(own), workers.slots.take(own)
     news, workers.counted[:], is_shown = (
@@ -75,15 +76,15 @@ def hold_back(state: State, now: float) -> None:
     workers.usual_s[own], workers.is_fast[:] = usual_s, False
     workers.is_fast[own] = is_fast
     workers.is_vouched_for &= workers.is_fast
-    is_hasty, was_hasty = is_fast & ~workers.is_vouched_for.take(own), workers.allowance.take(own) < np.inf
+    is_hasty, was_held = is_fast & ~workers.is_vouched_for.take(own), workers.allowance.take(own) < np.inf
 
     # Its `surplus` is what it has scored beyond the others' rate. It makes up for that once it is hasty.
     others, rate = slots * ~is_hasty, news * ~is_hasty
     rate = (rate.sum() - rate) / np.maximum(others.sum() - others, 1)
     surplus = workers.surplus.take(own) * np.exp(-rate * ~is_hasty / MEMORY**2)
-    surplus += slots * (is_shown & is_hasty & ~was_hasty & (scored == 0))  # an earlier leader or run knew
+    surplus += slots * (is_shown & is_hasty & ~was_held & (scored == 0))  # an earlier leader or run knew
     workers.surplus[own] = surplus = np.maximum(surplus + news - slots * rate, 0)
-    workers.moved_at[own.compress((rate > 0) | ~(was_hasty | workers.has_passed.take(own)))] = now
+    workers.moved_at[own.compress((rate > 0) | ~(was_held | workers.has_passed.take(own)))] = now
     workers.has_passed &= workers.is_fast & (workers.moved_at < now)
     workers.allowance[:] = np.inf
     if is_hasty.any():

@@ -73,7 +73,7 @@ def _standing(state: State, worker: int, is_suspect: bool, shards: float) -> Sta
         return "slow"
     if is_suspect:
         return "suspect"
-    if workers.allowance[worker] < np.inf and state.accounts.is_hasty[workers.account[worker]]:
+    if workers.allowance[worker] < np.inf and workers.was_hasty[worker]:
         return "hasty"
     return (
         "failing"

@@ -20,6 +20,7 @@ from clippool.wire.fleet import Do, Happened
 from clippool.wire.work import MAX_BEAT_S
 
 LEASE_S = 5.0
+NOTICE_LEASE_S = 2.5 * MAX_BEAT_S  # for a worker that has said that it will soon go
 SILENT_S = 3.0  # a worker that has been silent for so long counts toward a wave
 GATE_LEASE_S = 8.0  # for the workers of a silent gate, who may be calling another
 RESTART_LEASE_S = 30.0  # for draws whose ages are forgotten, since all their replicas have restarted
@@ -54,7 +55,7 @@ class Silence:
         # While the workers of an earlier leader keep coming, more may be on their way.
         since_s = np.maximum(workers.listened_s, state.returned_s * (workers.session == NO_SESSION))
         silent_s = (state.listened_s - since_s - state.lag_s) * (workers.key != 0)
-        if len(late := where(silent_s > LEASE_S)):
+        if len(late := where(silent_s > np.where(workers.has_notice, NOTICE_LEASE_S, LEASE_S))):
             silent = where((silent_s > SILENT_S) & (workers.fate == 0) & ~workers.has_notice)
             self._expire(late, silent_s, self._leases_s(silent), silent, now)
 
@@ -66,7 +67,7 @@ class Silence:
         is_lost = (np.bincount(gate[silent], minlength=len(gate)) > 1) & (
             totals(gate, is_heard, len(gate)) == 0
         )
-        return np.where(is_lost[gate], GATE_LEASE_S, LEASE_S)
+        return np.where(is_lost[gate], GATE_LEASE_S, np.where(workers.has_notice, NOTICE_LEASE_S, LEASE_S))
 
     def _expire(self, late: Array, silent_s: Array, leases_s: Array, silent: Array, now: float) -> None:
         state, draws, workers = self._state, self._state.draws, self._state.workers

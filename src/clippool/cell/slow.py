@@ -12,7 +12,7 @@ import numpy as np
 
 from clippool.cell import ending
 from clippool.cell.columns import Array, distinct, where
-from clippool.cell.dealing import are_present, sound_workers
+from clippool.cell.dealing import FAR_SLOWER, are_present, sound_workers
 from clippool.cell.lengths import Running, bins_of
 from clippool.cell.state import State
 from clippool.cell.tables import BINS, BINS_AN_OCTAVE, MIN_WORKERS, OPEN, SHIFTS
@@ -25,7 +25,6 @@ LIKE_DRAWS = 16  # the weight of the other odd workers' finished draws, in a wor
 MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
 PAUSE_S = 1.0  # a busy machine can hold up all its draws for this long, which shows nothing of its speed
 MEMORY_SLOTS, MEMORY_DRAWS = 2, 16  # a worker's finished draws fade over so many for each slot, and more
-FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 
 
@@ -95,15 +94,37 @@ def review(state: State, running: Running, now: float) -> None:
         expected = expected / usual + 1e-9
         evidence = expected - finished + finished * np.log(np.maximum(finished, 1e-9) / expected)
         evidence *= expected > 2 * finished
-        workers.is_odd[compared] = evidence > EVIDENCE / 3
+        workers.is_odd[compared] = (evidence > EVIDENCE / 3) | _are_outrun(state, compared)
         if len(at := where(evidence > EVIDENCE)):
             own_expected, own_finished = counts_of(state, compared[at], running)
             at = at[slownesses(own_expected, own_finished + 1) > SLOW]
             found = compared[at][evidence[at] > EVIDENCE * _dispersions(state, compared[at], running)]
             workers.slowness[found], workers.trials[found], workers.trial_at[found] = SLOW, 0, now
+            at = _draws_of(state, found, running)
+            np.maximum.at(workers.trial_at, running.worker[at], now + running.age_s[at].astype(float))
     if (workers.slowness > 1).any():
         _estimate(state, running)
         _stop(state, running, now)
+
+
+def _are_outrun(state: State, own: Array) -> Array:
+    """A worker that runs most of the draws sets the hazard. The rest then end far more than their share."""
+    workers, top = state.workers, state.workers.exposure_s.take(own).argmax()
+    ends, exposure_s, is_top = (
+        workers.ends.take(own),
+        workers.exposure_s.take(own),
+        np.arange(len(own)) == top,
+    )
+    is_beside = workers.last_job.take(own) > 0
+    if 2 * exposure_s[top] < exposure_s.sum() or np.count_nonzero(is_beside & ~is_top) < MIN_WORKERS - 1:
+        return np.zeros(len(own), bool)
+    is_beside &= np.isin(workers.last_job[own], state.draws.job[state.seated(own[is_top])]) & ~is_top
+    is_beside &= ends * exposure_s[top] > SLOW * (ends[top] + 1) * exposure_s
+    if 2 * np.count_nonzero(is_beside) <= len(own) - 1:
+        return np.zeros(len(own), bool)
+    ended, their_s = ends[is_beside].sum(), exposure_s[is_beside].sum()
+    expected = (ended + ends[top]) * their_s / (their_s + exposure_s[top])
+    return is_top & (expected - ended + ended * np.log(ended / expected) > EVIDENCE)
 
 
 def _estimate(state: State, running: Running) -> None:
@@ -114,10 +135,12 @@ def _estimate(state: State, running: Running) -> None:
     """
     workers, odd = state.workers, where(state.workers.is_odd)
     expected, finished = counts_of(state, odd, running)
+    is_mended = (slownesses(expected, finished) < SLOW / 2) & (finished > LIKE_DRAWS)
     share = LIKE_DRAWS / max(finished.sum(), LIKE_DRAWS)
     expected, finished = (one + share * (one.sum(0) - one) for one in (expected, finished))
     is_slow = workers.slowness[odd] > 1
     workers.slowness[odd[is_slow]] = np.maximum(slownesses(expected, finished)[is_slow], SLOW)
+    clear(state, odd[is_slow & is_mended])
 
 
 def _draws_of(state: State, own: Array, running: Running) -> Array:

@@ -227,6 +227,7 @@ class WorkerTable(Table):
     last_job = column(np.intp)  # that it scored in
     is_fast = column(bool)  # see `hasty`
     is_vouched_for = column(bool)
+    was_hasty = column(bool)  # as its account had it at the last sweep
     usual_s = column(np.float64)  # that of its latest ones
     surplus = column(np.float64)
     moved_at = column(np.float64)  # when it was last free, or another worker last scored

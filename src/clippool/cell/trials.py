@@ -134,8 +134,7 @@ def _rest(state: State, rows: Array, now: float) -> None:
     worker = worker[is_own := ~jobs.is_out[job]]  # an outage says nothing of it
     workers.trials[worker] = np.minimum(workers.trials[worker], 0) - 1
     wait_s = FIRST_WAIT_S * 2.0 ** np.minimum(-workers.trials[worker], 16)
-    workers.trial_at[worker] = now + np.minimum(
-        np.maximum(wait_s, state.draws.age[rows[is_own]]), most_s[is_own]
-    )
+    ages_s = state.draws.age[rows[is_own]] * np.where(workers.slowness[worker] > 1, wait_s / FIRST_WAIT_S, 1)
+    workers.trial_at[worker] = now + np.minimum(np.maximum(wait_s, ages_s), most_s[is_own])
     wait_s = (now - jobs.troubled_since[job]).clip(FIRST_WAIT_S, most_s)
     jobs.rests_until[job[jobs.is_out[job]]] = now + wait_s[jobs.is_out[job]]
