@@ -1,11 +1,12 @@
 """What one real `clippool worker` costs, on a running three-node cluster.
 
 Run from the repository's root: python -m benchmarks.seated_worker CASE ... [--worker-cpus LIST]
-Set CLIPPOOL_CELLS=1 for the cell's worker. CASE is one of:
+CASE is one of:
 
     floor   a bare asyncio task and timer for each rollout, at the rates of `main` and `brief`
     main    256 async slots whose rollouts last 2.5 s on average, as in the main job
     timed   the same, with a `rollout_timeout_s`
+    slow    the same slots, with rollouts of 8 s
     brief   256 async slots whose rollouts only yield, in shards of one
     plain   the same, in 16 threads
     shell   16 threads whose rollouts each run a command
@@ -61,6 +62,7 @@ globals().update({{f"idle{{number}}": sleeps for number in range({IDLE_TASKS})}}
 CASES = {  # the tasks, the slots, and the job's fields
     "main": (["sleeps"], SLOTS, {"params": MEAN_S}),
     "timed": (["sleeps"], SLOTS, {"params": MEAN_S, "rollout_timeout_s": 60}),
+    "slow": (["sleeps"], SLOTS, {"params": 8}),
     "brief": (["sleeps"], SLOTS, {"params": 0}),
     "plain": (["plain"], 16, {"params": ""}),
     "shell": (["plain"], 16, {"params": "true"}),
