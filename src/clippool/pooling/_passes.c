@@ -15,6 +15,12 @@
 #define MAX_BUCKET 16
 #define EACH(at, count) for (Py_ssize_t at = 0, end = (count); at < end; at++)
 
+#if defined(__x86_64__) && defined(__GLIBC__) /* the loader picks the widest vectors that the processor has */
+#define WIDE __attribute__((target_clones("avx512f", "avx2", "default")))
+#else
+#define WIDE
+#endif
+
 static PyObject *empty, *float64, *int64, *uint64, *boolean, *ndarray, *several, *fsum;
 
 typedef struct {
@@ -228,15 +234,28 @@ PASS(dot, "dd") {
         return NULL; \
     unlock(call); \
     EACH(at, owners) found[at] = start; \
-    EACH(at, call->length) { \
-        if (owner[at] >= owners) \
+    for (Py_ssize_t at = 0, length = call->length; at < length;) { \
+        const uint64_t own = owner[at]; \
+        if (own >= owners) \
             return NULL; \
-        const double so_far = found[owner[at]], value = values[at]; \
-        found[owner[at]] = joined; \
+        double so_far = found[own]; \
+        do { \
+            const double value = values[at]; \
+            so_far = joined; \
+        } while (++at < length && owner[at] == own); \
+        found[own] = so_far; \
     } \
     return first_made(call)
 
-/* A sum stays in a register for as long as its owner is the same. */
+/* Whether most of a few samples have the owner of the one before. */
+static int is_in_runs(const uint64_t *owner, Py_ssize_t length) {
+    int alike = 0;
+    for (Py_ssize_t at = 1; at < length; at += length / 16 | 1)
+        alike += owner[at] == owner[at - 1] ? 1 : -1;
+    return alike > 0;
+}
+
+/* Where owners come in runs, a sum stays in a register for as long as its owner is the same. */
 #define SUM_BY(Sum, type, value) \
     { \
         Sum *restrict found = made(call, owners, type); \
@@ -244,7 +263,11 @@ PASS(dot, "dd") {
             return NULL; \
         unlock(call); \
         memset(found, 0, owners * sizeof *found); \
-        for (Py_ssize_t at = 0, length = call->length; at < length;) { \
+        Py_ssize_t at = 0, length = call->length; \
+        if (!is_in_runs(owner, length)) \
+            for (; at < length && owner[at] < owners; at++) \
+                found[owner[at]] += value; \
+        while (at < length) { \
             const uint64_t own = owner[at]; \
             if (own >= owners) \
                 return NULL; \
@@ -379,9 +402,7 @@ PASS(moments, "gddd") {
 
 /* One report's rollouts, which lie together. */
 typedef struct { int32_t start, size; } Run;
-typedef int32_t Keys __attribute__((vector_size(16)));
-typedef double Values __attribute__((vector_size(16)));
-typedef int64_t Counts __attribute__((vector_size(16)));
+#define LANES 8 /* values that are compared with each of their run in one sweep */
 
 /* By report, for the first argument. NULL if a report's rollouts are scattered or too many. */
 static Run *runs_of(Call *call, Py_ssize_t *reports) {
@@ -404,62 +425,50 @@ static Run *runs_of(Call *call, Py_ssize_t *reports) {
     return runs;
 }
 
-/* The stable order of a run's keys, by counting those that come before each. 0 unless all are under 2^32 - 1. */
-static int order_run(const uint64_t *given, int32_t size, int32_t *order) {
-    int32_t keys[MAX_RUN + 8], before[8];
-    EACH(at, size) {
-        if (given[at] >= UINT32_MAX)
-            return 0;
-        keys[at] = (int64_t)given[at] + INT32_MIN;
-    }
-    memset(keys + size, 0, 8 * sizeof *keys);
-    for (int32_t first = 0; first < size; first += 8) {
-        Keys own[2], counts[2] = {0}, ahead = first + (Keys){0, 1, 2, 3};
-        memcpy(own, keys + first, sizeof own);
-        for (int32_t at = 0; at < size; at++, ahead -= 1) { /* a true comparison is -1 */
-            counts[0] -= keys[at] < own[0] - (ahead > 0);
-            counts[1] -= keys[at] < own[1] - (ahead > -4);
+/* Each run's stable order, by counting the keys that come before each. 0 unless all are under 2^32. */
+WIDE static int order_runs(const Run *runs, Py_ssize_t reports, const uint64_t *given, int64_t *order) {
+    int64_t keys[MAX_RUN + LANES] = {0};
+    uint64_t all = 0;
+    EACH(report, reports) {
+        const Run run = runs[report];
+        EACH(at, run.size) all |= given[run.start + at], keys[at] = (uint32_t)given[run.start + at] * (int64_t)MAX_RUN + at;
+        for (int32_t first = 0; first < run.size; first += LANES) {
+            int64_t before[LANES] = {0};
+            EACH(at, run.size) {
+                _Pragma("GCC unroll 1") EACH(lane, LANES) before[lane] += keys[at] < keys[first + lane];
+            }
+            EACH(lane, run.size - first < LANES ? run.size - first : LANES) order[before[lane]] = run.start + first + lane;
         }
-        memcpy(before, counts, sizeof before);
-        EACH(lane, size - first < 8 ? size - first : 8) order[before[lane]] = first + lane;
+        order += run.size;
     }
-    return 1;
+    return all <= UINT32_MAX;
 }
 
 PASS(order_within, "+ll") {
     Py_ssize_t reports;
     const Run *runs = runs_of(call, &reports);
     int64_t *found = runs ? made(call, call->length, int64) : NULL;
-    int32_t order[MAX_RUN];
     if (!found)
         return NULL;
     unlock(call);
-    EACH(report, reports) {
-        const Run run = runs[report];
-        if (!order_run(call->in[1].keys + run.start, run.size, order))
-            return NULL;
-        EACH(at, run.size) *found++ = run.start + order[at];
-    }
-    return first_made(call);
+    return order_runs(runs, reports, call->in[1].keys, found) ? first_made(call) : NULL;
 }
 
 PASS(parts_of, "+ll") {
     Py_ssize_t reports, parts = 0;
     const Run *runs = runs_of(call, &reports);
     int64_t *columns[4]; /* all but the first are cut to the number of parts */
-    int32_t order[MAX_RUN];
     EACH(at, 4) if (!runs || !(columns[at] = made(call, call->length, int64))) return NULL;
     unlock(call);
+    const int64_t *runner = call->in[1].ints, *order = columns[3]; /* which is read before the sizes reach it */
+    if (!order_runs(runs, reports, call->in[1].keys, columns[3]))
+        return NULL;
     EACH(report, reports) {
-        const Run run = runs[report];
-        const int64_t *runner = call->in[1].ints + run.start;
-        if (!order_run(call->in[1].keys + run.start, run.size, order))
-            return NULL;
         int64_t last = -1, size = 0;
-        EACH(at, run.size) {
-            const int64_t own = runner[order[at]], is_new = own != last;
+        EACH(at, runs[report].size) {
+            const int64_t place = *order++, own = runner[place], is_new = own != last;
             parts += is_new, size = is_new ? 1 : size + 1, last = own;
-            columns[0][run.start + order[at]] = parts - 1;
+            columns[0][place] = parts - 1;
             columns[1][parts - 1] = report, columns[2][parts - 1] = own, columns[3][parts - 1] = size;
         }
     }
@@ -473,33 +482,34 @@ PASS(parts_of, "+ll") {
     return PyTuple_Pack(4, call->out[0], call->out[1], call->out[2], call->out[3]);
 }
 
+/* 0 if any value is NaN. */
+WIDE static int rank_runs(const Run *runs, Py_ssize_t reports, const double *given, double *found) {
+    double values[MAX_RUN + LANES] = {0};
+    int64_t has_nan = 0;
+    EACH(report, reports) {
+        const Run run = runs[report];
+        EACH(at, run.size) values[at] = given[run.start + at], has_nan |= values[at] != values[at];
+        for (int32_t first = 0; first < run.size; first += LANES) {
+            int64_t lead[LANES] = {0};
+            EACH(at, run.size) {
+                _Pragma("GCC unroll 1") EACH(lane, LANES)
+                    lead[lane] += (int64_t)(values[at] < values[first + lane]) - (int64_t)(values[at] > values[first + lane]);
+            }
+            EACH(lane, run.size - first < LANES ? run.size - first : LANES)
+                found[run.start + first + lane] = (double)(int32_t)lead[lane] / run.size;
+        }
+    }
+    return !has_nan;
+}
+
 PASS(ranks, "+ld") {
     Py_ssize_t reports;
     const Run *runs = runs_of(call, &reports);
-    double *found = runs ? made(call, call->length, float64) : NULL, values[MAX_RUN + 4];
+    double *found = runs ? made(call, call->length, float64) : NULL;
     if (!found)
         return NULL;
     unlock(call);
-    EACH(report, reports) {
-        const Run run = runs[report];
-        EACH(at, run.size) if (isnan(values[at] = call->in[1].floats[run.start + at])) return NULL;
-        memset(values + run.size, 0, 4 * sizeof *values);
-        for (int32_t first = 0; first < run.size; first += 4) {
-            Values own[2];
-            Counts leads[2] = {0};
-            int64_t lead[4];
-            memcpy(own, values + first, sizeof own);
-            EACH(at, run.size) {
-                const Values other = {values[at], values[at]};
-                leads[0] += (Counts)(other > own[0]) - (Counts)(other < own[0]);
-                leads[1] += (Counts)(other > own[1]) - (Counts)(other < own[1]);
-            }
-            memcpy(lead, leads, sizeof lead);
-            EACH(lane, run.size - first < 4 ? run.size - first : 4)
-                found[run.start + first + lane] = (double)lead[lane] / run.size;
-        }
-    }
-    return first_made(call);
+    return rank_runs(runs, reports, call->in[1].floats, found) ? first_made(call) : NULL;
 }
 
 /* Eight searches go in step, with no branch, so that none waits for another's load. */

@@ -36,7 +36,7 @@ from clippool.pooling.clocks import Clocks, clocks_of
 from clippool.pooling.correction import Correction, Sensitivity, Unknown, largest_value
 from clippool.pooling.other_tasks import Found
 from clippool.pooling.own_ends import share_of_own_ends
-from clippool.pooling.own_task import Tasks
+from clippool.pooling.own_task import Tasks, Weights
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, count, total
 from clippool.pooling.shared_shards import SharedShards
 from clippool.pooling.stand_ins import BY_ROLLOUT, KINDS, WHOLE, Spares, StandIns
@@ -87,7 +87,13 @@ class Ages:
         reports = total(self.stand_ins.is_kind[BY_ROLLOUT] * np.square(FEW_ROLLOUTS / n))
         sizes = list(dict.fromkeys(reports + side >= MANY_REPORTS for side in SIDES))
         uneven = [(False, is_large) for is_large in sizes[::-1]] * (has_both or any(sizes))
-        return [Tasks(stand_ins, left_out, *way) for way in [(True, own) for own in sizes] + uneven]
+        is_plain = stand_ins is self.stand_ins and not count(left_out)
+
+        def tasks(*way: bool) -> Tasks:
+            find = partial(Weights, stand_ins, left_out, *way)
+            return Tasks(stand_ins.once(f"weights {way}", find) if is_plain else find(), stand_ins)
+
+        return [tasks(*way) for way in [(True, own) for own in sizes] + uneven]
 
     @cached_property
     def _own_tasks(self) -> list[Tasks] | None:

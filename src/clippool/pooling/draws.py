@@ -135,7 +135,8 @@ class Draws:
         is_first[_distinct(report * 2**32 + rollout)[1]] = True
         self.was_first = is_first
         has_score = (unscored[report] == 0) | (cause != Cause.OVERDUE.value)
-        has_score[in_slot] = ~np.isnan(self._slot_scores[slot[in_slot]]).all(axis=1)
+        lacks = np.isnan(self._slot_scores.take(slot[in_slot], axis=0))
+        has_score[in_slot] = ~lacks.all(axis=1) if count(lacks) else True
         for_one, for_rest = is_first & is_reached & ~is_every & has_score, is_reached & is_every
         for_one &= earlier(for_one) < n[report]
         rollouts = for_one + for_rest * (n - by_report(for_one))[report]

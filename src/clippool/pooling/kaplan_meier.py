@@ -18,12 +18,13 @@ That is unbiased if heirs inherit in proportion to the weight that they hold by 
 alone for longer has inherited more. So each claim is divided by the growth that its heir missed (`_Growth`).
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from clippool.pooling import chain
-from clippool.pooling.passes import picked, searched, sum_by
+from clippool.pooling.passes import dot, picked, searched, sum_by
 from clippool.pooling.reports import TINY, Floats, Ints, Mask, count, total
 
 LAST_SURVIVORS = 4  # among more, an unfair heir takes little
@@ -41,16 +42,16 @@ ANY = -np.inf, np.inf
 
 
 def length_keys(part: Ints | int, seconds: Floats) -> Ints:
-    """Integers that sort by `part` and then by length. The lowest bit is free."""
-    keys: Ints = (seconds.astype(np.float32, copy=False) + np.float32(0)).view(np.uint32).astype(
-        np.int64
-    ) << 1
+    """Integers that sort by `part` and then by length. The lowest bit is free, and the sign is dropped."""
+    keys: Ints = (seconds.astype(np.float32, copy=False).view(np.uint32) << np.uint32(1)).astype(np.int64)
     return part << 32 | keys if isinstance(part, np.ndarray) or part else keys
 
 
 def lasts(task: Ints) -> Ints:
     """The place of each task's last rollout."""
-    return np.append(task[1:] != task[:-1], len(task) > 0).nonzero()[0]
+    is_last = np.ones(len(task), bool)
+    np.not_equal(task[1:], task[:-1], out=is_last[:-1])
+    return is_last.nonzero()[0]
 
 
 def in_order(seconds: Floats) -> Ints:
@@ -58,7 +59,7 @@ def in_order(seconds: Floats) -> Ints:
     return np.sort(length_keys(0, seconds) << 31 | np.arange(len(seconds))) & (2**32 - 1)
 
 
-def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
+def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask, last: Ints | None = None) -> Floats:
     """Each rollout's W. The rollouts are in the order of their tasks, and then of their lengths.
 
     One that `passes_on` but is not censored keeps its own weight, and passes on only what it inherits.
@@ -68,7 +69,7 @@ def within_tasks(task: Ints, is_censored: Mask, passes_on: Mask) -> Floats:
     """
     at = passes_on.nonzero()[0]
     own = np.append(-1, task[at])
-    last = lasts(task)
+    last = lasts(task) if last is None else last
     end = last.take(searched(last, at)) + 1
     share = 1 / np.maximum(end - at - 1, 1)
     factor, inherited, step = np.append(1.0, 1 + share), np.append(0.0, share * is_censored[at]), 1
@@ -234,7 +235,7 @@ class Flow:
     """
 
     def __init__(self, sample: Longest, heirs: Heirs, strata: int) -> None:
-        self._heirs, at, (near, far) = heirs, heirs.at, heirs.levels
+        self.heirs, self._given_sample, at, (near, far) = heirs, sample, heirs.at, heirs.levels
         growth = _Growth(sample, at, far, strata)
         self._sample = sample = sample._replace(claim=growth.claim)
         self._claim = claim = growth.claim * sample.kept
@@ -262,22 +263,33 @@ class Flow:
             by_new + np.bincount(far.part, in_stratum, strata) + by_new_growth,
         )
 
+    def is_of(self, sample: Longest) -> bool:
+        """Whether it is also the flow of this sample, which has the same heirs."""
+        own, fields = self._given_sample, ("weight", "claim", "kept", "crowd")
+        return all(getattr(own, one).tobytes() == getattr(sample, one).tobytes() for one in fields)
+
+    @cached_property
+    def _tails(self) -> list[tuple[Ints, "_Tail"]]:
+        """In each stratum: the rollouts whose weight is left over, and those that a guess at it goes by."""
+        sample, is_left, tails = self._sample, self._left_over > 0, []
+        for stratum in sorted(set(sample.stratum[is_left].tolist())):
+            is_own = sample.stratum == stratum
+            lost, is_own = (is_own & is_left).nonzero()[0], is_own & (self._claim > 0)
+            if count(is_own & ~sample.is_censored):
+                tails.append((lost, _Tail(sample, is_own, sample.seconds[lost])))
+        return tails
+
     def passed(self, values: Floats, limits: Range, if_alone: Floats, possible: Range = ANY) -> Passed:
         """With these values, which stay within `limits`.
 
         A guess is also one of the `possible` values, and is `if_alone` if its stratum shows none.
         """
-        sample, claim, left_over = self._sample._replace(value=values), self._claim, self._left_over
-        guess, at, levels = if_alone * (left_over > 0), self._heirs.at, self._heirs.levels
+        sample, claim, left_over = self._sample, self._claim, self._left_over
+        guess, at, levels = if_alone * (left_over > 0), self.heirs.at, self.heirs.levels
         low, high = values.min(), values.max()
         reach = MAX_BEYOND * (high - low)  # a draw that hung for hours need not have gone on spending
-        for stratum in sorted(set(sample.stratum[left_over > 0].tolist())):
-            is_own = sample.stratum == stratum
-            lost = is_own & (left_over > 0)
-            if count(is_own & (claim > 0) & ~sample.is_censored):
-                guess[lost] = _guesses(
-                    sample, is_own & (claim > 0), sample.seconds[lost], (low - reach, high + reach)
-                )
+        for lost, tail in self._tails:
+            guess[lost] = tail.guesses(values, (low - reach, high + reach))
         guess, value, figures = (
             np.clip(np.clip(guess, *possible), *limits),
             values * ~sample.is_censored,
@@ -287,7 +299,7 @@ class Flow:
             rate * own.of_heirs(claim * value) for own, rate in zip(levels, self._rates, strict=True)
         )
         figures[:, 0] = direct + self._unplaced * guess[at]
-        value[at] = chain.onward(self._heirs.links, figures)
+        value[at] = chain.onward(self.heirs.links, figures)
         value = np.clip(value, *limits)
         influence = sample.is_censored * sample.weight * value
         for level, rate, among, given in zip(levels, self._rates, self._claims, self._given, strict=True):
@@ -296,35 +308,46 @@ class Flow:
         return Passed(value, self._inherited, left_over, guess, influence, *self._for_bound)
 
 
-def _guesses(sample: Longest, is_own: Mask, ages: Floats, ends: Range) -> Floats:
-    """The value of the next longer rollout, or past the longest, the value that the tail's trend gives."""
-    at = (is_own & ~sample.is_censored).nonzero()[0]
-    at = at[in_order(sample.seconds[at])]
-    seconds, value, claim = (
-        sample.seconds[at].astype(float),
-        sample.value[at],
-        sample.claim[at] * sample.kept[at],
-    )
-    after = claim[::-1].cumsum()[::-1] - claim
-    tail = np.clip(max(TAIL * total(claim), LEAST_TAIL) - after, 0.0, claim)
-    far = (tail > 0).nonzero()[0][-FAR_TAIL:]
-    *_, slope, explained = _trend(tail, seconds, value)
-    # A trend may flatten, so the far tail gives its level, and may lessen its slope.
-    length, mean, far_slope, _ = _trend(tail[far], seconds[far], value[far])
-    slope = min(max(far_slope, min(slope, 0.0)), max(slope, 0.0)) * min(explained / CLEAR_TREND, 1.0)
-    beyond = mean + slope * (ages.astype(float) * _outlasting(sample, is_own, seconds[far[0]]) - length)
-    beyond = np.minimum(np.maximum(beyond, ends[0]), ends[1])
-    return np.where(ages > seconds[-1], beyond, value.take(seconds.searchsorted(ages), mode="clip"))
+class _Tail:
+    """A stratum's rollouts that ended, by length, for guesses at those that were censored at these `ages`."""
+
+    def __init__(self, sample: Longest, is_own: Mask, ages: Floats) -> None:
+        at = (is_own & ~sample.is_censored).nonzero()[0]
+        self._at = at = at[in_order(sample.seconds[at])]
+        seconds, claim = sample.seconds[at].astype(float), sample.claim[at] * sample.kept[at]
+        after = claim[::-1].cumsum()[::-1] - claim
+        tail = np.clip(max(TAIL * total(claim), LEAST_TAIL) - after, 0.0, claim)
+        self._far = far = (tail > 0).nonzero()[0][-FAR_TAIL:]
+        self._trend, self._far_trend = _Trend(tail, seconds), _Trend(tail[far], seconds[far])
+        ends_at = ages.astype(float) * _outlasting(sample, is_own, seconds[far[0]])
+        self._past_mean = ends_at - self._far_trend.length
+        self._is_beyond, self._next = ages > seconds[-1], seconds.searchsorted(ages)
+
+    def guesses(self, values: Floats, ends: Range) -> Floats:
+        """The value of the next longer rollout, or past the longest, the one that the tail's trend gives."""
+        value = values[self._at]
+        _, slope, explained = self._trend.of(value)
+        # A trend may flatten, so the far tail gives its level, and may lessen its slope.
+        mean, far_slope, _ = self._far_trend.of(value[self._far])
+        slope = min(max(far_slope, min(slope, 0.0)), max(slope, 0.0)) * min(explained / CLEAR_TREND, 1.0)
+        beyond = np.minimum(np.maximum(mean + slope * self._past_mean, ends[0]), ends[1])
+        return np.where(self._is_beyond, beyond, value.take(self._next, mode="clip"))
 
 
-def _trend(weight: Floats, seconds: Floats, value: Floats) -> tuple[float, float, float, float]:
-    """The mean length and value, the slope between them, and the share of the variance that it explains."""
-    weight = weight / total(weight)
-    length, mean = total(weight * seconds), total(weight * value)
-    longer, higher = seconds - length, value - mean
-    covariance = total(weight * longer * higher)
-    slope = covariance / (total(weight * longer * longer) + ROUNDING * seconds[-1] * seconds[-1] + TINY)
-    return length, mean, slope, slope * covariance / (total(weight * higher * higher) + TINY)
+class _Trend:
+    """A weighted regression on these lengths, whose mean is `length`."""
+
+    def __init__(self, weight: Floats, seconds: Floats) -> None:
+        self._weight = weight / total(weight)
+        self.length = dot(self._weight, seconds)
+        self._longer = self._weight * (longer := seconds - self.length)
+        self._variance = dot(self._longer, longer) + ROUNDING * seconds[-1] * seconds[-1] + TINY
+
+    def of(self, value: Floats) -> tuple[float, float, float]:
+        """The mean value, its slope, and the share of the variance that this explains."""
+        higher = value - (mean := dot(self._weight, value))
+        slope = (covariance := dot(self._longer, higher)) / self._variance
+        return mean, slope, slope * covariance / (dot(self._weight * higher, higher) + TINY)
 
 
 def _outlasting(sample: Longest, is_own: Mask, since: float) -> float:

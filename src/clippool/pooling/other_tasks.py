@@ -11,7 +11,6 @@ from clippool.pooling.kaplan_meier import (
     ANY,
     LAST_SURVIVORS,
     Flow,
-    Heirs,
     Longest,
     Passed,
     Range,
@@ -63,7 +62,7 @@ class Found:
         is_whole, limit, is_censored = (
             kind[own] == WHOLE,
             limits[self._limits_at][kind],
-            tasks.timed.passes_on[last],
+            tasks.last_is_censored,
         )
         offset, low, high = reports.x - survey.centre, -limit, limit
         # With a range, the limits are about its middle. Scores are not: a vast range would round them away.
@@ -74,21 +73,25 @@ class Found:
             low = np.where(is_centred, ends[0] - past - survey.centre, low)
             high = np.where(is_centred, ends[1] + past - survey.centre, high)
             self._middle = (sum(ends) / 2 - survey.centre) * (is_whole | bool(flow))
-        self._value = np.where(is_whole, offset[own], tasks.residual[last] - tasks.base)
+        self._value = np.where(is_whole, offset[own], tasks.last_residual - tasks.base)
         self._moved = tasks.censored / tasks.n  # the share of each report that is passed on
         self._shift = np.where(kind == WHOLE, -offset * self._moved, tasks.shift)
         self._others = (offset + tasks.mean)[own] + tasks.base  # b, less the centre
         if flow:
             self._value = self._value + self._others * ~is_whole
-            crossing = (tasks.gain[last] - tasks.weight[last]) * ~is_whole
+            crossing = tasks.crossing * ~is_whole
             self._shift -= self._sum(own, crossing * self._others) / tasks.n
 
         group = np.arange(len(groups.present)).repeat(groups.counts)
         stratum = 2 * group[own] + kind[own]
-        is_new_block = (np.diff(reports.shard[own] // BLOCK_SHARDS, prepend=0) != 0) | (
-            np.diff(stratum // 2, prepend=0) != 0
+        block, own_group, is_new_block = (
+            reports.shard[own] // BLOCK_SHARDS,
+            stratum // 2,
+            np.ones(len(own), bool),
         )
-        claim = tasks.favour * np.where(is_whole, survey.size[own] / survey.cap, tasks.gain[last] / MAX_CLAIM)
+        is_new_block[:1] = (block[:1] != 0) | (own_group[:1] != 0)
+        is_new_block[1:] = (block[1:] != block[:-1]) | (own_group[1:] != own_group[:-1])
+        claim = tasks.favour * np.where(is_whole, survey.size[own] / survey.cap, tasks.last_gain / MAX_CLAIM)
         # A failed draw that has most likely hung keeps its stand-in's score.
         timed = tasks.timed
         has_hung = timed.has_failed[last] & timed.is_censored[last]
@@ -108,15 +111,14 @@ class Found:
             2 * is_new_block.cumsum() + kind[own],
             tasks.alone_from,
             tasks.timed.seconds[last],
-            (tasks.gain[last] - tasks.weight[last]) * self._unit,
+            tasks.crossing * self._unit,
             np.minimum(claim, 1.0),
             (kept * tasks.is_used)[own],
             np.clip(self._value, low[own], high[own]),
             is_censored,
             crowd.ravel(),
         )
-        tasks.heirs = tasks.heirs or Heirs(sample)
-        self.flow: Flow = flow or Flow(sample, tasks.heirs, 2 * len(groups.present))
+        self.flow: Flow = flow or tasks.flow(sample, 2 * len(groups.present))
         # With no other task to go by, a draw gets its stand-in's score, or its own task's other scores.
         if_alone = np.where(is_whole, sample.value, self._others * bool(flow))
         possible: Range = ANY
@@ -151,10 +153,10 @@ class Found:
         excess = np.where(
             timed.has_failed[tasks.last],
             passed.inherited - passed.left_over,
-            np.maximum(passed.inherited - MAX_INHERITED * self._unit * tasks.gain[tasks.last], 0.0)
+            np.maximum(passed.inherited - MAX_INHERITED * self._unit * tasks.last_gain, 0.0)
             * ~timed.is_censored[tasks.last],
         )
-        base = mean[tasks.report] + tasks.residual[tasks.last] - sample.value
+        base = mean[tasks.report] + tasks.last_residual - sample.value
         listed = within + self._of_report(excess + passed.left_over)
         crossing = excess * (base + passed.value) + passed.left_over * (base + passed.guess)
         assumed = within * filled_with + self._of_report(crossing)
@@ -228,10 +230,17 @@ class Found:
     def noise(self) -> Floats:
         """The variance of each report's weighted mean, less that of its plain mean."""
         tasks, report, n = self.tasks, self.tasks.timed.report, self.tasks.n
-        weight = tasks.weight.copy()
-        weight[tasks.last] += self._passed.inherited / self._unit * ~self._sample.is_censored
-        weighted = weight * (tasks.residual - picked(tasks.shift, report)) * tasks.timed.has_score
-        added = self._sum(report, weighted * weighted - tasks.residual * tasks.residual)
+        inherited = self._passed.inherited / self._unit * ~self._sample.is_censored
+        weighted = picked(tasks.shift, report)
+        np.subtract(tasks.residual, weighted, out=weighted)
+        of_last = (tasks.weight[tasks.last] + inherited) * weighted[tasks.last]
+        weighted *= tasks.weight
+        weighted[tasks.last] = of_last
+        if count(tasks.timed.has_score) < len(report):
+            weighted *= tasks.timed.has_score
+        weighted *= weighted
+        weighted -= tasks.residual * tasks.residual
+        added = self._sum(report, weighted)
         added = added / (n * np.maximum(n - 1, 1)) + self._filled * self._filled
         return np.where(self._kind == WHOLE, self.influence * self.influence, added) * tasks.is_used
 

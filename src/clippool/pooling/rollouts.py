@@ -174,8 +174,12 @@ class Rollouts:
 
     def range_seen(self, among: Mask) -> Range:
         """The range of these reports' means and single scores, as far as the latter are believed."""
-        (slot, report, _), x, limit = self.scored, self.reports.x, self.believed(0)
-        scores, has_any = self.by_slot[0][slot], among & (self.slots.sizes > 0)
-        ends = (way * max_by(report, way * scores, len(x), -np.inf) for way in (-1.0, 1.0))
-        seen = np.concatenate([x[among], *(np.clip(end, x - limit, x + limit)[has_any] for end in ends)])
+        x, has_any = self.reports.x, among & (self.slots.sizes > 0)
+        seen = np.concatenate([x[among], *(end[has_any] for end in self._believed_ends)])
         return -most(-seen), most(seen)
+
+    @cached_property
+    def _believed_ends(self) -> list[Floats]:
+        (slot, report, _), x, limit = self.scored, self.reports.x, self.believed(0)
+        ends = (way * max_by(report, way * self.by_slot[0][slot], len(x), -np.inf) for way in (-1.0, 1.0))
+        return [np.clip(end, x - limit, x + limit) for end in ends]

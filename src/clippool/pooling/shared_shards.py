@@ -25,7 +25,7 @@ from clippool.pooling.shifts import Shifts
 from clippool.pooling.survey import HERE, LENIENT, STRICT, Survey
 from clippool.pooling.trust import Judge
 from clippool.pooling.unnamed_losses import lost_by_broken
-from clippool.pooling.within_tasks import Losses, Shared, WithinTasks, across_job
+from clippool.pooling.within_tasks import Losses, Parts, Shared, WithinTasks, across_job
 
 CONFIRMED, SOME_INFORMATION = 3.0, 0.25  # deviations from the unsuspected workers, and the share that tells
 OWN_SHARE = 0.75  # of the gap between two suspects, by which the guilty one differs from the rest of the job
@@ -141,6 +141,22 @@ def excused(rollouts: Rollouts, shared: Shared, survey: Survey) -> Mask:
     return found
 
 
+class _Owners(NamedTuple):
+    """How much of their shared shards the reports' own workers ran."""
+
+    by_others: int  # rollouts
+    spare: Ints  # by worker: how many more shards it may help with, by `MAX_HELPED`
+    ran_none: Mask  # by report
+
+    @classmethod
+    def of(cls, parts: Parts, owner: Ints, runners: int) -> "_Owners":
+        of_rollout, report, runner, sizes = parts
+        own = (runner == owner.take(report)).nonzero()[0]
+        helped = sum_by(runner, None, runners) - sum_by(runner[own], None, runners)
+        spare = MAX_HELPED * np.bincount(owner, minlength=runners) - helped
+        return cls(len(of_rollout) - int(sizes[own].sum()), spare, sum_by(report[own], None, len(owner)) == 0)
+
+
 class SharedShards:
     """One metric's shared shards. `trusts` are those in the `Workers`: here, at least, and if touched."""
 
@@ -161,11 +177,9 @@ class SharedShards:
         self.is_shared = self._ran > 0
         # Weights by precision are those of whole reports, so a worker is then only a doubt.
         self._reports = count(self.is_shared) * (survey.settings.weighting != "precision")
-        _, report, runner, sizes = self.shared.crews.parts
-        own = (runner == self.owner.take(report)).nonzero()[0]  # the parts that reports' own workers ran
-        self._by_others = len(self.shared.report) - int(sizes[own].sum())
-        helped = sum_by(runner, None, runners.count) - sum_by(runner[own], None, runners.count)
-        spare = MAX_HELPED * np.bincount(self.owner, minlength=runners.count) - helped
+        if "owners" not in (kept := rollouts.slots.kept):
+            kept["owners"] = _Owners.of(self.shared.crews.parts, self.owner, runners.count)
+        self._by_others, spare, ran_none = kept["owners"]
 
         def are_cut(trust: Floats, slack: int) -> Mask:
             is_low = np.zeros(runners.count, bool)
@@ -182,7 +196,7 @@ class SharedShards:
         # Others may have run all of a sound worker's shard. If they are all cut, it is emptied, and dropped.
         # But a report that is timed whole stays for the age of its lost draw, and is censored there.
         draws, rows = rollouts.draws, rollouts.reports.rows
-        is_handed_over = self.is_shared & (rollouts.sum(report[own], None) == 0)
+        is_handed_over = self.is_shared & ran_none
         self.may_be_censored = is_handed_over & (draws.is_timed_whole & draws.was_cut_short)[rows]
         self._may_be_emptied = is_handed_over & ~self.may_be_censored
         self.is_censored = self.may_be_censored & (left == 0)

@@ -128,10 +128,7 @@ class WithinTasks:
         self.shared, self._is_named, self._find_across, self._losses = shared, is_named, across, losses
         (self.part, report, self.runner, ran), sizes = shared.crews.parts, shared.crews.sizes
         self.rank = rank = ranks(shared.report, shared.score)
-        squares = rank * rank
-        self._squares, self._cubes = (
-            sum_by(shared.report, own, len(sizes)) for own in (squares, squares * rank)
-        )
+        self._squares = sum_by(shared.report, rank * rank, len(sizes))
         self._n, self._m = n, m = picked(1.0 * sizes, report), 1.0 * ran
         self.information = m * (n - m) / n
         if count(is_named) < len(is_named):
@@ -154,7 +151,8 @@ class WithinTasks:
     @cached_property
     def _third(self) -> Floats:
         """Each worker's third moment of T."""
-        n, cubes = self._n, picked(self._cubes, self.shared.crews.parts.report)
+        cubes = sum_by(self.shared.report, self.rank * self.rank * self.rank, len(self._squares))
+        n, cubes = self._n, picked(cubes, self.shared.crews.parts.report)
         return self.of_runner(self.information * (n - 2 * self._m) * cubes / np.maximum((n - 1) * (n - 2), 1))
 
     @cached_property
