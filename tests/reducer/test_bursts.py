@@ -10,11 +10,13 @@ import pytest
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.ingest.validation import Judge
+from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import conclude
 from clippool.reducer import pooler, resends
 from clippool.reducer.lending import Lending
 from tests.reducer.staging import report, run, submit, until
 from tests.reducer.test_blobs import acceptors_of, hold_votes, spy_on
+from tests.seeded.world import Process
 
 SHARDS = 20
 
@@ -114,5 +116,19 @@ def test_a_lender_does_not_depend_on_its_sibling(fault, monkeypatch):
     if fault == "silence":
         monkeypatch.setattr(Lending, "_pool", lambda *_: asyncio.sleep(100))
     else:
-        monkeypatch.setattr(pooler.Pooler, "_conclude_borrowed", lambda *_: MemoryError())
+        monkeypatch.setattr(pooler.Pooler, "_conclude_borrowed", lambda *_: asyncio.sleep(0, MemoryError()))
+    run(scenario)
+
+
+def test_jobs_that_are_pooled_beside_the_loop_are_lent_too(monkeypatch):
+    async def slowly(_, work):
+        await asyncio.sleep(0.01)
+        return work()
+
+    async def scenario(world):
+        pooled = await burst(world, monkeypatch)
+        assert pooled["n0/0"] <= 36 and pooled.total() <= 64
+
+    monkeypatch.setattr(costs, "MAX_LIGHT_S", 0)
+    monkeypatch.setattr(Process, "_offload", slowly)
     run(scenario)

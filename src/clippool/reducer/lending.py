@@ -4,7 +4,7 @@ A result is a pure function of its `Sealed` job, so any reducer of the same rele
 keeps the job in its own queue too, and so never waits for the other. See journal/3163.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -26,7 +26,7 @@ class Lending:
         peers: Peers,
         release: str,
         on_offer: Callable[[str], None],
-        conclude: Callable[[Sealed], Pooled],
+        conclude: Callable[[Sealed], Awaitable[Pooled]],
     ) -> None:
         self._peers, self._on_offer, self._conclude = peers, on_offer, conclude
         # No other release knows these names, so none takes part.
@@ -51,6 +51,6 @@ class Lending:
         return msgspec.msgpack.decode(body, type=Closed)
 
     async def _pool(self, body: bytes) -> bytes:
-        if not isinstance(pooled := self._conclude(_decode_sealed(body)), Closed):
+        if not isinstance(pooled := await self._conclude(_decode_sealed(body)), Closed):
             raise Unavailable("its lender must pool this job, and learn of its error")
         return encode(pooled)

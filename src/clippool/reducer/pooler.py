@@ -21,10 +21,26 @@ SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 2, 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
 OFFER_AT_JOBS, MAX_LENT_JOBS = 4, 4  # a busy sibling answers an offer in about the time that so many take
+OFFER_AT_SHORT_JOBS, MAX_LENT_SHORT_JOBS = 1, 1  # and at once, if it pools beside its loop
+MAX_LENT_BYTES = 8 * 2**20  # of one job, which is copied and encoded in one step
+
+
+_Waiting = tuple[float, Round, Sealed]  # with when it came
 
 
 def _weight(sealed: Sealed) -> int:
     return costs.weight_of(sealed.entry.spec, sealed.reports)
+
+
+def _may_lend(sealed: Sealed) -> bool:
+    return sealed.reports.size_bytes <= MAX_LENT_BYTES
+
+
+def _lean(sealed: Sealed) -> Sealed:
+    """Without its rollouts' uris, which take longer to pass to a process than the job takes to pool."""
+    spec, reports = sealed.entry.spec, sealed.reports.for_folding()
+    has_many_sources = len(reports.names) > max(spec.shards, MAX_PASSED_SOURCES)
+    return sealed._replace(reports=for_folding(spec, reports) if has_many_sources else reports)
 
 
 class Pooler:
@@ -36,11 +52,12 @@ class Pooler:
         self._lending = Lending(peers, ports.release, self._lend, self._conclude_borrowed)
         self._lent: set[int] = set()  # the keys of some that wait
         self._has_backlog = False  # since its last offer
+        self._borrowed = 0  # short jobs that it has yet to pool
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
-        self._waiting: deque[tuple[float, Round, Sealed]] = deque()
+        self._waiting, self._short = deque[_Waiting](), deque[_Waiting]()
         self._turn_ended_at = 0.0
-        self._short, self._long = asyncio.Lock(), asyncio.Lock()
+        self._short_thread, self._long_thread = asyncio.Lock(), asyncio.Lock()
 
     @property
     def delay_s(self) -> float:
@@ -52,9 +69,11 @@ class Pooler:
             if not self._waiting:
                 self._loop.call_soon(self._take_turn)
             self._waiting.append((self._now(), asker, sealed))
+        elif costs.pooling_s(spec, reports) > MIN_LONG_S:
+            self._tasks.spawn(self._pool_long(asker, sealed))
         else:
-            thread = self._long if costs.pooling_s(spec, reports) > MIN_LONG_S else self._short
-            self._tasks.spawn(self._pool_in(thread, asker, sealed))
+            self._short.append((self._now(), asker, sealed))
+            self._tasks.spawn(self._pool_short())
 
     def _conclude(self, sealed: Sealed) -> Pooled:
         try:
@@ -74,51 +93,70 @@ class Pooler:
         self._turn_ended_at = self._now()
         if self._waiting:
             self._loop.call_soon(self._take_turn)
-        had_backlog, self._has_backlog = self._has_backlog, len(self._waiting) > OFFER_AT_JOBS
-        if had_backlog and not self._has_backlog and not self._lent:
+        self._offer_if_running_out()
+
+    async def _pool_short(self) -> None:
+        async with self._short_thread:
+            _, asker, sealed = self._short.popleft()
+            self._lent.discard(asker.job.key)
+            self._offer_if_running_out()
+            if asker.needs(sealed):
+                self._on_pooled(asker.job.key, sealed, await self._conclude_beside(sealed))
+
+    async def _pool_long(self, asker: Round, sealed: Sealed) -> None:
+        async with self._long_thread:
+            if asker.needs(sealed):
+                self._on_pooled(asker.job.key, sealed, await self._conclude_beside(sealed))
+
+    async def _conclude_beside(self, sealed: Sealed) -> Pooled:
+        spec, now_ms = sealed.entry.spec, self._ports.clock.wall_ns() // 10**6
+        try:
+            work = costs.pooling_work(spec, _weight(sealed), conclude, sealed, now_ms)
+            if isinstance(work, costs.Heavy):
+                work = costs.Heavy(conclude, await self._ports.offload(partial(_lean, sealed)), now_ms)
+            return await self._ports.offload(work)
+        except Exception as error:
+            return error
+
+    # Lending
+
+    def _offer_if_running_out(self) -> None:
+        has_backlog = len(self._waiting) > OFFER_AT_JOBS or len(self._short) > OFFER_AT_SHORT_JOBS
+        had_backlog, self._has_backlog = self._has_backlog, has_backlog
+        if had_backlog and not has_backlog and not self._lent:
             self._lending.offer()
 
-    def _conclude_borrowed(self, sealed: Sealed) -> Pooled:
-        self._tasks.once("offering to pool", self._offer_again)
-        return self._conclude(sealed)
+    async def _conclude_borrowed(self, sealed: Sealed) -> Pooled:
+        if costs.is_light(sealed.entry.spec, _weight(sealed)):
+            self._tasks.once("offering to pool", self._offer_again)
+            return self._conclude(sealed)
+        self._borrowed += 1
+        try:
+            async with self._short_thread:
+                if self._borrowed == 1:
+                    self._tasks.once("offering to pool", self._offer_again)
+                return await self._conclude_beside(sealed)
+        finally:
+            self._borrowed -= 1
 
     async def _offer_again(self) -> None:
         if not self._has_backlog:
             self._lending.offer()
 
     def _lend(self, sibling: str) -> None:
-        """Only the last third of the queue, since other siblings may offer too."""
-        own = [
-            (asker, sealed)
-            for _, asker, sealed in self._waiting
-            if asker.job.key not in self._lent and asker.needs(sealed)
-        ]
-        for _ in range(min(len(own) // 3, MAX_LENT_JOBS)):
-            asker, sealed = own.pop()
-            self._lent.add(asker.job.key)
-            self._tasks.spawn(self._pool_at(sibling, asker, sealed))
+        """Only the last third of a queue, since other siblings may offer too."""
+        for queue, most in (self._waiting, MAX_LENT_JOBS), (self._short, MAX_LENT_SHORT_JOBS):
+            own = [
+                (asker, sealed)
+                for _, asker, sealed in queue
+                if asker.job.key not in self._lent and asker.needs(sealed) and _may_lend(sealed)
+            ]
+            for _ in range(min(len(own) // 3, most)):
+                asker, sealed = own.pop()
+                self._lent.add(asker.job.key)
+                self._tasks.spawn(self._pool_at(sibling, asker, sealed))
 
     async def _pool_at(self, sibling: str, asker: Round, sealed: Sealed) -> None:
         closed = await self._lending.pooled_by(sibling, sealed)
         if asker.needs(sealed):
             self._on_pooled(asker.job.key, sealed, closed)
-
-    async def _lean(self, sealed: Sealed) -> Sealed:
-        """Without its rollouts' uris, which take longer to pass to a process than the job takes to pool."""
-        spec = sealed.entry.spec
-        if len(sealed.reports.names) <= max(spec.shards, MAX_PASSED_SOURCES):
-            return sealed
-        return sealed._replace(reports=await self._ports.offload(partial(for_folding, spec, sealed.reports)))
-
-    async def _pool_in(self, thread: asyncio.Lock, asker: Round, sealed: Sealed) -> None:
-        async with thread:
-            if asker.needs(sealed):
-                spec, now_ms = sealed.entry.spec, self._ports.clock.wall_ns() // 10**6
-                try:
-                    work = costs.pooling_work(
-                        spec, _weight(sealed), conclude, await self._lean(sealed), now_ms
-                    )
-                    closed: Pooled = await self._ports.offload(work)
-                except Exception as error:
-                    closed = error
-                self._on_pooled(asker.job.key, sealed, closed)
