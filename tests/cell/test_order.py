@@ -4,7 +4,8 @@ import statistics
 
 import pytest
 
-from tests.cell.scripts import Script, saved
+from tests.cell.fleet import Run
+from tests.cell.scripts import HANG_S, Script, saved
 
 
 def fleet_of(workers, **options):
@@ -53,3 +54,58 @@ def test_one_team_cannot_take_all_workers_by_number_age_or_priority(workers):
         world.submit(1000, owner="greedy", priority=1000)
     modest = world.run_to(5).submit(1000, owner="modest")
     assert world.run_to(105) and saved(modest) == pytest.approx(50 * workers, rel=0.1)
+
+
+@pytest.mark.slow
+def test_no_job_of_a_wave_closes_before_the_fleet_has_a_record():
+    world = fleet_of(12)
+    jobs = [world.submit() for _ in range(40)]
+    assert 45 < world.until(lambda: any(job.over_at for job in jobs)) < 60
+    assert sum(saved(job) == job.size for job in jobs) > 3  # a close or a cancel would count all of those
+
+
+class Lagging(Script):
+    """The replicas of its second job are slow."""
+
+    lag_s = 0
+
+    def save(self, cell, jobs, number):
+        super().save(cell, [job for job in jobs if job.id == "job-0"], number)
+        self.at(self.now + self.lag_s, super().save, cell, [job for job in jobs if job.id != "job-0"], number)
+
+
+def beside(lag_s, **fields):
+    world = Lagging([8], lambda *_: world.random.uniform(0.8, 1.2))
+    world.lag_s, job = lag_s, world.submit(160, redundancy="none")
+    world.submit(160, redundancy="none", **fields)
+    took_s = world.finish(job)
+    world.end()
+    assert len(world.starts) == 320
+    return took_s
+
+
+@pytest.mark.parametrize("lag_s", [0.4, 0.9, 1.3, 1.8, 3])
+@pytest.mark.parametrize("fields", [{}, {"owner": "another"}, {"priority": 1}])
+def test_a_job_that_saves_slowly_holds_up_no_other(lag_s, fields):
+    assert beside(lag_s, **fields) < 1.25 * beside(0, **fields)
+
+
+@pytest.mark.parametrize(("turn_s", "least"), [(0.25, 0.85), (2, 0.25)])
+def test_a_leader_that_is_too_slow_for_its_fleet_costs_some_speed_and_not_all(turn_s, least):
+    world = Script([16] * 24, lambda *_: 4 * world.random.uniform(0.5, 1.5), turn_s=turn_s)
+    for owner in "abcdefgh":
+        world.submit(5000, owner=owner)
+    before = len(world.run_to(10).starts)
+    assert (len(world.run_to(30).starts) - before) * 4 / 20 > least * 24 * 16
+
+
+def test_an_overdue_draw_is_given_up_in_time_beside_many_other_jobs():
+    def run_of(_, held):
+        is_hung = held.brief.id != "job-0" or held.rollout == 1
+        return HANG_S if is_hung else Run(world.random.uniform(1, 5), (world.random.randrange(2),))
+
+    world = Script([100] * 4, run_of)
+    job = world.submit(100, 2, min_coverage=0.9, deadline_s=86_400)
+    for _ in range(16):
+        world.submit(1, deadline_s=86_400)
+    assert 2 * 5 < world.finish(job) < 2 * 5 * 1.19 + 0.5  # lengths are known to a quarter of an octave

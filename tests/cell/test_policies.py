@@ -261,3 +261,36 @@ def test_rollouts_run_is_what_the_workers_ran(policy):
     assert result_of(job).rollouts_run == pytest.approx(
         len(world.starts), rel=0.02 if "2" in policy else 0.001
     )
+
+
+@pytest.mark.slow
+def test_copies_that_stand_in_for_a_banned_workers_draws_do_not_favour_quick_outcomes():
+    """The copies that ended first count. So those that were stopped must keep their ages."""
+
+    def lean(seed):
+        world = Script([200] * 3, coin(2, 10), turn_s=0.25, seed=seed)
+        job = world.submit(100, 3, redundancy="replicate:2", close="hold")
+        world.end()
+        theirs = [key for key, row in job.rows.items() if row.runner == world.workers[0].key]
+        job.void, job.over_at, job.without = set(theirs), None, frozenset("0")
+        world.load(job), world.end()
+        job.rows |= {key: job.rows[key]._replace(stage=Stage.DENIED) for key in theirs}
+        return (result_of(job).estimate - 0.5) / (0.5 / 300**0.5)
+
+    assert abs(sum(map(lean, range(16))) / 16) < 0.6  # with the least ages it is 1.4
+
+
+def coin(pass_s, failure_s):
+    def run_of(_, held):
+        passes = (chance := held.worker.world.random).random() < 0.5
+        return Run((pass_s if passes else failure_s) * chance.uniform(0.5, 1.5), (passes,))
+
+    return run_of
+
+
+@pytest.mark.parametrize("deadline_s", [100, 103])
+def test_a_deadline_finds_all_saved_scores_of_half_run_shards(deadline_s):
+    world = Script([80], lambda _, held: HANG_S if held.rollout % 20 == 7 else 80, turn_s=0.5)
+    job = world.submit(4, 20, deadline_s=deadline_s, min_coverage=0.9)
+    world.run_to(deadline_s - 0.5)
+    assert (result_of(job).status, result_of(job).coverage) == ("final", 0.95)

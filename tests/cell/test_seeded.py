@@ -1,11 +1,13 @@
 """Jobs that promise the same scores from every draw of a rollout."""
 
 from itertools import combinations
+from random import Random
 
 import pytest
 
 from clippool.cell.silence import LEASE_S
 from clippool.model.draws import are_withdrawals
+from tests.cell.agents import FORMS, Agents
 from tests.cell.fleet import Run
 from tests.cell.scripts import HANG_S, Script, losses, result_of, unscored
 
@@ -111,3 +113,27 @@ def checks(world):
     """Draws of rollouts that had finished."""
     ends = {one.rollout: one.ended_at for one in reversed(world.starts) if one.run.scores and one.ended_at}
     return sum(one.is_trial or one.began_at >= ends.get(one.rollout, HANG_S) for one in world.starts)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("repeats", [False, True])
+def test_any_form_of_function_is_checked(form, repeats):
+    world = Agents(
+        [2] * 3, form, lambda _, *which: (Random(str(which[: 3 - repeats])).random(), 1), turn_s=0.1
+    )
+    job = world.submit(30, 4, seeded=True)
+    world.finish()
+    assert (
+        is_withdrawn(job) != repeats and 120 < len(world.begun(job)) <= 120 + 15 + 4 * (form != "rollout") + 4
+    )
+
+
+@pytest.mark.parametrize("top_ups", [0, 1])
+def test_a_job_with_new_seeds_lists_the_draws_that_an_earlier_job_left_unfinished(top_ups):
+    world = Script([4], lambda _, held: None if held.rollout == 3 and not held.draw else 0.2)
+    old = world.submit(8, seeded=True)
+    world.until(lambda: len(old.counted()) == 7 and old.lost), world.close(old)
+    job = world.submit(8, seeded=True, top_ups=top_ups)
+    job.rows, job.runners = {key: row._replace(epoch=0) for key, row in old.rows.items()}, old.runners
+    world.load(job)
+    assert world.end() and (result_of(job).redrawn or {}) == ({"error": 1} if top_ups else {})
