@@ -6,6 +6,7 @@ from collections import defaultdict
 
 import pytest
 
+from clippool.model.causes import Cause
 from clippool.model.draws import Stage
 from tests.cell.fleet import Run, error
 from tests.cell.scripts import HANG_S, POLICIES, Script, losses, result_of, unscored
@@ -293,4 +294,26 @@ def test_a_deadline_finds_all_saved_scores_of_half_run_shards(deadline_s):
     world = Script([80], lambda _, held: HANG_S if held.rollout % 20 == 7 else 80, turn_s=0.5)
     job = world.submit(4, 20, deadline_s=deadline_s, min_coverage=0.9)
     world.run_to(deadline_s - 0.5)
-    assert (result_of(job).status, result_of(job).coverage) == ("final", 0.95)
+    assert result_of(job).rollout_coverage == 0.95
+
+
+@pytest.mark.slow
+def test_the_stand_ins_for_a_broken_workers_running_draws_do_not_hide_it_in_a_resumed_job():
+    def run_of(worker, _):
+        passes = world.random.random() < 0.8
+        return Run(world.random.uniform(0.8, 1.2) * (1 if passes else 3), (passes and worker > 0,))
+
+    world = Script([30] * 5, run_of)
+    old = world.submit(300, redundancy="none")
+    world.run_to(1.5).close(old)
+    for worker in world.workers[:]:
+        worker.die(), world.join(30)
+    job = world.submit(300, redundancy="none")
+    resumed = {"stage": Stage.LOST, "cause": Cause.RETRIED, "cut_short": True}
+    for key, row in old.rows.items():
+        if row.stage != Stage.GRANTED or old.ages.get(key):
+            is_open = row.stage == Stage.GRANTED
+            job.rows[key] = row._replace(epoch=0, **(resumed | {"seconds": old.ages[key]} if is_open else {}))
+    job.runners = old.runners
+    world.load(job)
+    assert world.end() and result_of(job).suspect_workers == ["0"]

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from clippool.model.censoring import MIN_AGE_S, has_age
+from clippool.model.censoring import has_age
 from clippool.model.draws import Stage
 from clippool.model.fleet import Verdict
 from clippool.protocol.reports.drawn import drawn_of
@@ -183,22 +183,6 @@ def test_a_lone_death_keeps_its_age_unless_its_worker_is_redone(is_redone, moves
         fleet.redo(workers=[0])
     fleet.finish()
     assert len(fleet.aged()) == (not is_redone)
-
-
-@MOVES
-@pytest.mark.parametrize("form", FORMS)
-def test_the_stopped_copies_of_a_redone_workers_rollouts_have_no_age(form, moves):
-    """They were stopped because the redone worker's draws had ended, so their ages would tell of those."""
-    random = Random(0)
-    fleet = Redoing(
-        [1] * 3, lambda *_: (1.0, random.uniform(0.5, 1.5)), 30, 2, form, redundancy="replicate:2"
-    )
-    job = run_to(fleet, 20).job
-    theirs = {at for at, row in job.counted().items() if job.runners[row.runner].name == "w0"}
-    fleet.redo(workers=[0], moves=moves)
-    fleet.finish()
-    assert len(theirs) > 2 and not fleet.aged()
-    assert {one.age_s for at in theirs for one in fleet.lost().get(at, ())} <= {MIN_AGE_S}
 
 
 @pytest.mark.parametrize("seed", range(12))

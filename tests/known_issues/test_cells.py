@@ -3,15 +3,11 @@
 import pytest
 
 from clippool.cell.silence import RESTART_LEASE_S
-from clippool.protocol.job.outcome import conclude
-from clippool.protocol.reports.values import Reports
 from tests.cell.evaluations import Evaluation
-from tests.cell.fleet import error
 from tests.cell.test_frames import started
 from tests.cell.test_truth import MAX_EXTRA, SLOW, runs_of
-from tests.cell.world import World, steady
+from tests.cell.world import steady
 from tests.known_issues.test_bounds import known
-from tests.protocol.drawn import sealed_of
 
 pytestmark = pytest.mark.slow
 
@@ -26,17 +22,6 @@ def test_new_leaders_do_not_put_off_the_loss_of_draws_whose_ages_are_forgotten()
         world.new_leader()
         world.run(RESTART_LEASE_S * 2 / 3)
     assert job.lost
-
-
-@known("a trial has no row in the job's table")
-def test_rollouts_run_counts_trials():
-    world = World(steady(1), turn_s=0.05)
-    world.fleet(2)
-    world.worker(task=lambda held, random: error())
-    job = world.submit(40)
-    world.finish()
-    result = conclude(sealed_of(job.spec, Reports(draws=job.draws())), 3).job.result
-    assert result.rollouts_run == len(world.starts)
 
 
 @known("a new fleet's slow workers fill their slots before they are found, and those draws run again")
