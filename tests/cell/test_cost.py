@@ -35,6 +35,7 @@ def lines_a_turn(workers, slots, jobs, **fields):
     world = Counted(lambda held, random: Run(random.expovariate(1), (random.random(),)), is_checked=False)
     for at in range(jobs):
         world.submit(200, 40, f"team{at % 4}", **fields)
+    world.cell.allow("x", workers * slots // 2, world.now + 10, world.now)
     for _ in range(workers):
         world.at(world.now + world.random.random() / 10, world.worker, slots)
     world.run(2)
@@ -48,6 +49,13 @@ def lines_a_turn(workers, slots, jobs, **fields):
 def test_a_turn_runs_as_many_lines_at_thirty_times_the_size(fields):
     (small, few), (large, many) = lines_a_turn(16, 16, 8, **fields), lines_a_turn(128, 64, 240, **fields)
     assert many > 25 * few and large < 1.25 * small < 2_500
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fields", [{"redundancy": "replicate:2"}, {"limits": ("x",)}])
+def test_copies_and_named_limits_run_no_lines_for_each_rollout_or_job_either(fields):
+    (small, few), (large, many) = lines_a_turn(16, 16, 8, **fields), lines_a_turn(128, 64, 240, **fields)
+    assert many > 25 * few and large < 1.25 * small < 4_000
 
 
 def test_an_idle_cells_turn_does_next_to_nothing():

@@ -10,6 +10,7 @@ import pytest
 from clippool.dispatch import led_jobs, load_queue
 from clippool.dispatch.led_jobs import LedJobs
 from clippool.dispatch.load_queue import MAX_LOADS
+from clippool.model.changes import Loaded
 from clippool.model.draws import job_token
 from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.model.spec import Spec, StoredSpec, key_of
@@ -174,3 +175,17 @@ async def test_urgent_and_large_jobs_load_first_and_stuck_ones_hold_up_no_other(
     await settle()
     assert [one.spec.shards for one, _ in rig.loads] == [1, *range(count, MAX_LOADS + 1, -1)]
     await until(lambda: len(rig.loads) == count)
+
+
+@scenario
+async def test_a_lengthened_deadline_reaches_the_cell_once_though_its_quorum_lacks_it():
+    rig, added = Rig(), []
+    rig.add = lambda job, _now: added.append(job)
+    rig.jobs.on_open(entry(), 0)
+    await rig.finish()
+    for _ in range(2):
+        rig.jobs.on_loosened("job", frozenset(), 600)
+    _, done = (await until(lambda: rig.loads)).pop(0)
+    done.set_result(Loaded(token_of(entry()), "job", None, None, 0, 0, *[None] * 5))
+    await settle()
+    assert added[1].note.deadline_s == 600 and len(added) == 2 and not rig.loads

@@ -129,6 +129,19 @@ def test_a_write_of_a_later_epoch_raises_the_promise_and_that_is_logged_even_wit
     assert cluster.replayed(A).table.draws.promised == 5
 
 
+def test_notes_are_taken_and_logged_with_their_jobs_part_and_a_claim_gives_them_with_the_jobs_age():
+    cluster, note = Cluster.with_job(), Note(rollouts_run={7: 3})
+    cluster.claim(A, 2), cluster.claim(B, 3)
+    for name in A, B:
+        write = write_of(cluster.map.version, Part(KEY, 1, epoch=2))
+        write.notes = {KEY: [note]}
+        take_write(cluster.replicas[name], write, cluster.now)
+    assert cluster.replayed(A).notes.total([]) == note and cluster.claim(B, 4).note == Note()
+    cluster.now += 5
+    held = cluster.claim(A, 4)
+    assert held.note == note and held.age_s == cluster.job(A).age_s(cluster.now) >= 5
+
+
 def test_a_promise_moves_with_a_copy_of_its_job():
     cluster = Cluster.with_job()
     cluster.claim(A, 3)

@@ -10,6 +10,7 @@ import pytest
 
 from clippool.model.changes import Changes
 from clippool.model.draws import AGE, DRAW, Runner, Stage
+from clippool.model.note import Note
 from clippool.protocol.draws import writer as writing
 from clippool.protocol.draws.batches import HEAD, Outcome
 from clippool.protocol.draws.writer import Writer
@@ -226,3 +227,13 @@ def test_rows_that_go_ahead_of_their_ages_make_replicas_forget_the_old_ones():
     assert np.isnan(sent_ages(first)).tolist() == [[True]]
     assert answer(writer, first)[0] == {1: 1}
     assert sent_ages(writer.batch(MAP, 0)) == [[1]]
+
+
+def test_a_note_goes_by_itself_and_again_until_it_is_saved():
+    writer, note = writer_of([1, 2]), Note(rollouts_run={7: 1})
+    writer.write(changes(1)._replace(notes=[(1, note)]))
+    for now, outcome in (0, Outcome.RETRY), (10, Outcome.TAKEN):
+        batch = writer.batch(MAP, now)
+        assert [write.notes for write in batch.writes.values()] == [{key_of(1): [note]}] * 3
+        saved, _ = answer(writer, batch, lambda _, outcome=outcome: outcome, now)
+    assert saved == {1: 1} and not writer.has_unsaved()

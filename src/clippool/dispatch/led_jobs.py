@@ -137,9 +137,9 @@ class LedJobs:
             self._store.drop(token)
         elif self._jobs[token] is job:
             job.generation = loaded.generation
-            note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
-            elapsed_s = max(self._reducer.ports.clock.wall_ns() / 1e9 - loaded.accepted_ms / 1000, 0)
-            loaded = loaded._replace(allowed=job.allowed, note=note, elapsed_s=elapsed_s)
+            if job.allowed or job.deadline_s:
+                note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
+                loaded = loaded._replace(allowed=job.allowed, note=note)
             self._change(partial(self._cell.add, loaded))
             if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
                 self._reload(token, job)

@@ -35,7 +35,7 @@ class Loaded(NamedTuple):
     inherited: frozenset[str] = frozenset()  # the versions of the code whose scores it took over
     allowed: frozenset[str] = frozenset()  # the further versions that its team has allowed
     note: Note = Note()  # the sum of its notes, with no failures
-    elapsed_s: float = 0  # since it was accepted
+    elapsed_s: float = 0  # of its deadline, which leaves out the time in which every node was down
     watched_s: float = 0  # for so long, earlier leaders have had no word of the open draws with no age
 
 

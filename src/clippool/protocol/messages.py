@@ -151,6 +151,7 @@ class HeldDraws(msgspec.Struct, array_like=True, gc=False):
     note: Note = Note()  # with no failures
     next: int = 0  # the first rollout of the next page, if there is one
     watched_s: float = 0  # for so long, it has had a leader and would have kept any age that came
+    age_s: float = 0  # the job's
 
 
 class Claimed(Message, tag=143):

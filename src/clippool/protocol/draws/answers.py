@@ -51,6 +51,7 @@ def _promise(replica: Replica, key: int, claim: Claim, now: float) -> HeldDraws:
         return HeldDraws(Outcome.RETRY if job.is_sealed else Outcome.FENCED, draws.promised)
     draws.promise(epoch)
     held = HeldDraws(Outcome.TAKEN, epoch, job.entry.nonce, job.redos[:], watched_s=draws.watched_s(now))
+    held.age_s = job.age_s(now)
     _add_page(job, held, min(claim.start, draws.rollouts))
     if not held.next:
         _add_rest(job, held)

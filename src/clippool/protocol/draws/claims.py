@@ -137,6 +137,7 @@ class Reading:
             inherited=frozenset(entry.versions),
             watched_s=min(one.watched_s for one in self._held),
             note=add_up([one.note for one in self._held]),
+            elapsed_s=max(one.age_s for one in self._held),
         )
 
     def _ages_of(self, draws: Draws) -> NDArray[np.float32]:
