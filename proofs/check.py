@@ -24,6 +24,7 @@ OTHER_MODELS = {
     "SEATS": "seats.pml",
     "EPOCHS": "epochs.pml",
     "SESSIONS_OF_A_WORKER": "sessions.pml",
+    "RUNS": "runs.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -80,6 +81,7 @@ SMALL = {
     "two leaders, empty disk": "EPOCHS WIPE",
     "three leaders, copies": f"{THREE_LEADERS} COPIES",
     "a worker's sessions": SESSIONS,
+    "a generator's run": "RUNS",
     "lost result, empty disk": "LOST",
     "lost result, old copy": "LOST OLD_COPY",
     "found disk": "FOUND",
@@ -278,6 +280,9 @@ BUGS = {
     "ANY_HELLO_DENIES": (SESSIONS, "denied_draw_never_starts"),
     "OLD_SESSION_OBEYED": (SESSIONS, "denied_draw_never_starts"),
     "GRANT_OUTLIVES_SESSION": (SESSIONS, "denied_draw_never_starts"),
+    "RECEIPT_BEFORE_GRANT": ("RUNS", "call_outlasts_its_wait"),
+    "GENERATOR_DOES_NOT_WAIT": ("RUNS", "nothing_begins_unsaved"),
+    "CALL_OUTLIVES_ITS_SEATS": ("RUNS", "slot_is_freed"),
     "CLEAR_ONCE_SENT": ("DRAIN", "confirmed_close_has_held_reports"),
     "SHARES_AN_EARLIER_CHECK": ("DRAIN", "confirmed_close_has_held_reports"),
     "LEAVING_IS_NO_DOUBT": ("DRAIN", "confirmed_close_has_held_reports"),

@@ -24,6 +24,7 @@ COMPUTING = {
     "cell_draws": "small 1",
     "cell_evidence": "broken 1 0 'scores zeros'",
     "cell_turn": "20 8 1 3",
+    "shard_functions": "nodes 2 4",
     "closing_draws": "400 --cells --no-budgets",
     "compare": "2",
     "holding_draws": "0.001",

@@ -5,6 +5,7 @@
 | REPLICA | Every draw, under `replicate` | If the draws before it are lost |
 | RESERVE | A young draw whose worker has missed a beat, in the job's last wave | Likewise |
 | HUNG | A draw that outlasts half of the deadline, and others by far | Or just before the deadline |
+| HUNG | A draw whose worker looks slow, in the last wave | Likewise |
 | RACE | One of the last draws of a `seeded` job, which outlasts the others | If it ends first |
 | CHECK | A finished rollout of a `seeded` job | Never. It must give the same scores |
 
@@ -13,7 +14,7 @@ A draw that a later one overtakes is saved as `overdue`, which shows if the job 
 
 import numpy as np
 
-from clippool.cell import copies, ending
+from clippool.cell import copies, ending, runs
 from clippool.cell.columns import Array, grouped, ranks, totals, where
 from clippool.cell.lengths import Running, start_of
 from clippool.cell.state import State
@@ -45,20 +46,30 @@ def review(state: State, running: Running, now: float) -> None:
     draws, jobs, is_missing = state.draws, state.jobs, copies.are_missing(state) & (state.workers.busy > 0)
     is_late = now > jobs.ends_at - jobs.deadline_s / 2
     may_race = _may_race(state) & (jobs.races > 0)
-    if not (is_missing.any() or is_late.any() or may_race.any()):
+    is_doubted = state.workers.is_odd & (state.workers.slowness == 1)
+    if not (is_missing.any() or is_doubted.any() or is_late.any() or may_race.any()):
         return
     at = where(draws.phase.take(running.rows) == OPEN)
     rows, age_s, group = running.rows[at], running.age_s[at], running.group[at]
     job = draws.job[rows]
     is_young = (age_s < YOUNG_S) & (draws.deaths[rows] == 0)  # or its copy might kill another worker
-    is_last_wave = jobs.may_hedge & (jobs.left - jobs.kept_back <= 2 * jobs.busy) & (jobs.copies == 1)
-    copies.ask(state, rows[is_missing[running.worker[at]] & is_last_wave[job] & is_young], RESERVE)
+    is_last_wave = jobs.may_hedge & runs.are_in_last_wave(state) & (jobs.copies == 1)
+    worker = running.worker[at]
+    may_copy = is_last_wave[job] & ~(state.workers.runs_shards[worker] & (jobs.per_shard[job] > 1))
+    copies.ask(state, rows[is_missing[worker] & may_copy & is_young], RESERVE)
+    _ask_within_budget(state, rows[is_doubted[worker] & may_copy], HUNG)
     copies.ask(state, rows[jobs.may_hedge[job] & _are_hung(state, rows)], HUNG)
-    at = where(may_race[job] & (state.families.purpose[draws.family[rows]] == 0))
-    at = at[age_s[at] > _usual_s(state, group[at])]
-    at = at[np.lexsort((-age_s[at], job[at]))]
-    raced = copies.ask(state, rows[at[ranks(job[at]) < jobs.races[job[at]]]], RACE)
-    np.subtract.at(jobs.races, draws.job[raced], 1)
+    at = where(may_race[job])
+    _ask_within_budget(state, rows[at[age_s[at] > _usual_s(state, group[at])]], RACE)
+
+
+def _ask_within_budget(state: State, rows: Array, purpose: int) -> None:
+    """The oldest come first."""
+    draws, jobs = state.draws, state.jobs
+    rows = rows[state.families.purpose[draws.family[rows]] == 0]
+    rows = rows[np.lexsort((-draws.age[rows], draws.job[rows]))]
+    asked = copies.ask(state, rows[ranks(draws.job[rows]) < jobs.races[draws.job[rows]]], purpose)
+    np.subtract.at(jobs.races, draws.job[asked], 1)
 
 
 def _usual_s(state: State, group: Array) -> Array:

@@ -16,7 +16,7 @@ which come less often as the fleet grows.
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
 | How many run at once | `pace`, `limits` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
-| Several draws of one call of a shard function | `runs`, `run_ends` |
+| Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
 | Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `probation`, `judge` |
@@ -34,6 +34,7 @@ from clippool.cell import (
     hasty,
     hearing,
     invariants,
+    lagging,
     lengths,
     limits,
     listing,
@@ -180,6 +181,7 @@ class Cell:
             hangs.review(state, running, now)
             if state.has_shard_workers:
                 run_ends.review(state, now)
+                lagging.review(state, running, now)
             backups.review(state, running, now)
             retries.widen_windows(state, now)
             trials.review(state, now)

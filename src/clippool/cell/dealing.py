@@ -206,7 +206,7 @@ class Dealer:
             return
         if has_copies and is_by_shard:
             followers = copies.follow(state, rows, worker, now)
-        begun = runs.assign(state, rows, worker) if state.runs.count else NO_ROWS
+        begun = runs.assign(state, rows, worker) if state.has_shard_workers else NO_ROWS
         draws.urgency[rows] = urgency
         state.grant(rows, worker, now)
         np.subtract.at(state.workers.allowance, worker, 1.0)

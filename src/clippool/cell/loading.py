@@ -197,8 +197,8 @@ def _read_draws(state: State, job: int, loaded: Loaded, begun: Array, group_of: 
     draws.group[fresh] = group_of[begun // state.jobs.per_shard[job]]
     state.jobs.left[job] += len(rows) + len(fresh)
     draws.queued.add(queued := np.concatenate([queued, fresh]))
-    if state.has_shard_workers:
-        runs.adopt(state, listed, queued)
+    if any(one.runs_shards for one in loaded.draws.runners.values()):
+        runs.adopt(state, job, table, listed, queued)
     if is_scored.any():
         _learn(state, job, later := loaded.draws.take(where(is_scored)), group_of, 1)
         scores.tally_shards(

@@ -81,6 +81,7 @@ def assign(state: State, heads: Array, worker: Array) -> Array:
     A worker of single rollouts takes only the head, and the others are queued one by one.
     """
     draws, runs, workers = state.draws, state.runs, state.workers
+    workers.run_size[worker] = state.jobs.per_shard.take(draws.job.take(heads))
     heads, worker = (one.compress(draws.run.take(heads)) for one in (heads, worker))
     if len(loose := heads.compress(~workers.runs_shards.take(worker))):
         rows = state.disband(loose)
@@ -88,7 +89,7 @@ def assign(state: State, heads: Array, worker: Array) -> Array:
         draws.queued.add(rows)
         return NO_ROWS
     own = draws.run.take(heads)
-    runs.attempt[own], workers.run_size[worker] = draws.draw.take(heads), state.jobs.per_shard[runs.job[own]]
+    runs.attempt[own] = draws.draw.take(heads)
     state.hold_slots(own, worker)
     return own
 
@@ -162,26 +163,34 @@ def tend(state: State, may_move: Array, now: float) -> None:
     )
     extend(state, own, now)
     is_over = (runs.open.take(own) == 0) & (runs.is_broken.take(own) | (state.reserved.size.take(own) == 0))
-    if is_over.any():
-        _requeue(state, own.compress(is_over))
+    if len(over := own.compress(is_over)):
+        if len(left := over.compress(state.reserved.size.take(over))):
+            give_away(state, left)
+        state.free_slots(over)
+        runs.free(over)
 
 
-def _requeue(state: State, own: Array) -> None:
-    """A head waits as long as any of the others would. Its number is the next call's `attempt`."""
-    draws, runs, reserved = state.draws, state.runs, state.reserved
-    state.free_slots(own)
-    sizes = reserved.size.take(own)
-    if len(left := own.compress(sizes)):
-        rows, sizes = reserved.draw.take(reserved.rows_of(left)), sizes.compress(sizes)
-        heads = rows.take(firsts := sizes.cumsum() - sizes)
-        draws.phase[heads], draws.at[heads] = QUEUED, np.maximum.reduceat(draws.at.take(rows), firsts)
-        draws.draw[heads] = np.maximum(draws.draw.take(heads), runs.attempt.take(left) + 1)
-        draws.run[heads] *= sizes > 1
-        draws.queued.add(heads)
-        reserved.first[left] += 1
-        reserved.size[left] -= 1
-        runs.is_broken[left] = runs.is_whole[left] = runs.has_begun[left] = runs.cause[left] = 0
-    runs.free(own.compress(reserved.size.take(own) == 0))
+def give_away(state: State, own: Array) -> Array:
+    """Queues what is reserved for these runs, which is not nothing, and returns the heads.
+
+    A head waits as long as any of the others would. Its number is the next call's `attempt`.
+    """
+    draws, runs, reserved, sizes = state.draws, state.runs, state.reserved, state.reserved.size.take(own)
+    rows, attempts = reserved.draw.take(reserved.rows_of(own)), runs.attempt.take(own)
+    is_head, reserved.size[own], runs.wanted[own] = are_first(draws.run.take(rows)), 0, 1
+    draws.run[rows] = 0
+    heads = _bundle(state, rows, is_head)
+    draws.phase[heads] = QUEUED
+    draws.at[heads] = np.maximum.reduceat(draws.at.take(rows), sizes.cumsum() - sizes)
+    draws.draw[heads] = np.maximum(draws.draw.take(heads), attempts + 1)
+    draws.queued.add(heads)
+    return heads
+
+
+def are_in_last_wave(state: State) -> Array:
+    """By job: whether no more of it waits than is running."""
+    jobs = state.jobs
+    return jobs.left - jobs.kept_back <= 2 * jobs.busy * np.where(jobs.is_by_shard, jobs.per_shard, 1)
 
 
 def split_off(loaded: Loaded, is_fresh: Array, per_shard: int) -> Array:
@@ -196,11 +205,19 @@ def split_off(loaded: Loaded, is_fresh: Array, per_shard: int) -> Array:
     return rollouts
 
 
-def adopt(state: State, listed: Array, queued: Array) -> None:
-    """Of one job that was just read. What is left of a shard awaits the worker that was running it."""
-    draws, runs = state.draws, state.runs
+def adopt(state: State, job: int, table: Array, listed: Array, queued: Array) -> None:
+    """Of a job that was just read, with these rows. What is left of a shard awaits the worker that had it."""
+    draws, runs, per_shard = state.draws, state.runs, state.jobs.per_shard.item(job)
+    if per_shard == 1:
+        return
+    attempts = np.zeros(state.jobs.size[job] // per_shard, np.uint32)
+    np.maximum.at(attempts, table["rollout"] // per_shard, table["draw"])
     listed = listed.compress(state.workers.runs_shards.take(draws.worker.take(listed)))
-    if not len(listed) or (per_shard := state.jobs.per_shard.item(draws.job.item(listed[0]))) == 1:
+    queued = queued.take(draws.rollout.take(queued).argsort())
+    wanted = draws.rollout.take(queued) // per_shard
+    is_head = are_first(wanted) & ~np.isin(wanted, draws.rollout.take(listed) // per_shard)
+    draws.draw[queued[is_head]] = attempts[wanted[is_head]] + 1
+    if not len(listed):
         return
     listed = listed[
         np.lexsort((draws.rollout[listed], draws.worker[listed], draws.rollout[listed] // per_shard))
@@ -209,11 +226,12 @@ def adopt(state: State, listed: Array, queued: Array) -> None:
     firsts = where(is_first := are_first(shards << 32 | draws.worker.take(listed)))
     own = found(state, draws.job.take(listed.take(firsts)))
     state.hold_slots(own, draws.worker.take(listed.take(firsts)))
+    state.jobs.is_by_shard[job] = True
     state.enlist(listed, own.take(is_first.cumsum() - 1))
-    runs.attempt[own], runs.has_begun[own] = np.maximum.reduceat(draws.draw.take(listed), firsts), True
-    draws.is_follower[listed], lasts = True, np.maximum.reduceat(draws.rollout.take(listed), firsts)
+    runs.attempt[own], runs.has_begun[own] = attempts.take(shards.take(firsts)), True
+    draws.is_follower[listed] = draws.rollout.take(listed) % per_shard > 0
+    lasts = np.maximum.reduceat(draws.rollout.take(listed), firsts)
 
-    wanted = draws.rollout.take(queued) // per_shard
     at = shards.take(firsts).searchsorted(wanted).clip(max=len(own) - 1)
     queued, at = (one.compress(shards.take(firsts.take(at)) == wanted) for one in (queued, at))
     draws.run[queued] = own.take(at)

@@ -10,7 +10,7 @@ of H.
 
 import numpy as np
 
-from clippool.cell import ending
+from clippool.cell import ending, runs
 from clippool.cell.columns import Array, distinct, where
 from clippool.cell.dealing import FAR_SLOWER, are_present, sound_workers
 from clippool.cell.lengths import Running, bins_of
@@ -187,7 +187,7 @@ def _stop(state: State, running: Running, now: float) -> None:
         quick <= np.maximum(QUICK_DRAWS * np.sqrt(jobs.size[job]), MIN_QUICK_DRAWS)
     )
     may_stop &= (sound_workers(state) > 0)[job] & jobs.may_hedge[job]
-    may_stop &= (jobs.left - jobs.kept_back <= 2 * jobs.busy)[job]
+    may_stop &= runs.are_in_last_wave(state)[job]
     at = at[may_stop]
     note_ended(state, running.worker[at], running.group[at], running.age_s[at], is_finished=False)
     ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)

@@ -158,6 +158,7 @@ class JobTable(Table):
     saving_since = column(np.float64)  # when it last had all saved, or saved some
 
     scored_at = column(np.float64, -math.inf)
+    wait_s = column(np.float64)  # the longest for which a shard function's draw has waited to begin
     sound_rollout = column(np.intp, -1)  # one that has scored
     streak = column(np.intp)  # of first failures, since its last score
     streak_worker = column(np.intp)  # the one that had them all, or -1
@@ -286,6 +287,8 @@ class RunTable(Table):
     wanted = column(np.intp)  # it needs attention once they are fewer
     has_begun = column(bool)  # some member has ended
     heard_at = column(np.float64)  # when one last did
+    scores = column(np.intp)  # how many have
+    spent_s = column(np.float64)  # and their lengths
     is_whole = column(bool)  # its function does not wait for grants
     is_broken = column(bool)
     cause = column(np.uint8)  # for which this leader has stopped it

@@ -123,7 +123,14 @@ def _learn(state: State, rows: Array, now: float) -> None:
     quick = draws.worker[rows[is_quick & (state.groups.count[state.group_rows(rows)] > 0)]]
     workers.trials[quick] = np.maximum(workers.trials[quick], 0) + 1
     slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
-    _rest(state, rows[~is_quick], now)
+    is_later = told == Happened.HANDED_BACK.value
+    _rest(state, rows[~is_quick & ~is_later], now)
+    job, due_at = (
+        draws.job[later := rows[is_later]],
+        now + np.maximum(draws.retry_s[rows[is_later]].astype(float), FIRST_WAIT_S),
+    )
+    workers.trial_at[draws.worker[later]], is_out = due_at, state.jobs.is_out[job]
+    state.jobs.rests_until[job[is_out]] = due_at[is_out]
     retries.excuse_workers(state, rows[has_run & ~has_worked])
 
 

@@ -22,7 +22,7 @@ from tests.worker.crew import REPOSITORY, TIMEOUT_S, wait_for
 
 TASK = "tests.faults.fleet.task:run"
 TEAMS = "safety", "product"
-SLOTS = 24
+SLOTS, SHARD_SLOTS = 24, 6
 SPEC = {
     "task": TASK,
     "shards": 25,
@@ -60,12 +60,13 @@ class Recorder:
 
     # Workers
 
-    def hire(self, team=None):
+    def hire(self, team=None, form="rollout"):
         self.record.workers[name := f"w{len(self.record.workers)}"] = Worker(team)
-        env = {"CLIPPOOL_TOKEN": self._tokens[team], "WORKER": name}
+        env = {"CLIPPOOL_TOKEN": self._tokens[team], "WORKER": name, "FORM": form}
+        slots = ("--concurrency", str(SLOTS)) if form == "rollout" else ("--processes", str(SHARD_SLOTS))
         with open(self._folder / f"{name}.log", "wb") as log:
             self._processes[name] = subprocess.Popen(
-                [*CLIPPOOL, "worker", "--task", TASK, "--name", name, "--concurrency", str(SLOTS)],
+                [*CLIPPOOL, "worker", "--task", TASK, "--name", name, *slots],
                 cwd=self._folder,
                 env=os.environ | self.cluster.env() | env | {"PYTHONPATH": str(REPOSITORY)},
                 stdout=log,
@@ -137,6 +138,8 @@ class Recorder:
             return None
         if (page := self._call(node, "GET", f"{path}/rollouts", token)) is None:
             return None
+        for row in page["rollouts"]:
+            row.setdefault("uri", repr(row["scores"]))
         job.readings.append(
             reading := Reading(node, status["status"], status.get("result"), page["rollouts"])
         )

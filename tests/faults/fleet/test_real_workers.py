@@ -89,6 +89,24 @@ def test_every_promise_holds_through_faults(record):
     assert any(one.result["redrawn"] for one in endings)
 
 
+def test_every_promise_holds_for_shard_functions(tmp_path):
+    with recording(tmp_path) as recorder:
+        workers = [recorder.hire(form=form) for form in ("generator", "list") * 3]
+        recorder.work()
+        recorder.kill(*workers[:2])
+        recorder.cluster.kill(node := recorder.leaders_node)
+        recorder.work()
+        recorder.cluster.start(node)
+        recorder.dismiss(workers[2])
+        recorder.send(signal.SIGSTOP, workers[3])
+        recorder.finish_jobs()
+        recorder.send(signal.SIGCONT, workers[3])
+        end_jobs_early(recorder)
+        record = recorder.finish()
+    assert promises.broken(record) == {}
+    assert any(job.readings[-1].result["redrawn"] for job in record.jobs.values())
+
+
 class Forger:
     """Each public method breaks the promise that has its name, in the first job."""
 

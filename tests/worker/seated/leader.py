@@ -9,6 +9,7 @@ import msgspec
 
 from clippool.model.causes import Cause
 from clippool.wire.fleet import (
+    ALONG,
     ANSWER,
     BRIEF,
     EVENT,
@@ -38,6 +39,7 @@ class Row:
     age_s: float = 0
     kind: Happened | None = None  # of its end
     cause: Cause = Cause.NONE
+    is_along: bool = False
     kept_back: Cause = Cause.NONE
     seconds: float = 0
     retry_s: float = 0
@@ -105,6 +107,7 @@ class Leader:
             frame[FRAME.size : scores_at]
         ):
             row = self.held[seat]
+            row.is_along, kind = kind >= ALONG, kind % ALONG
             assert seconds >= 0 and trace <= MAX_TRACE_BYTES
             if kind == Happened.STARTED:
                 assert not row.kind and (cause or row.started_at is None)

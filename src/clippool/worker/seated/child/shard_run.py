@@ -82,7 +82,10 @@ class ShardRun(Run):
                 self._load(function, params)
         seeds.note = self._note_read
         self._tell(Step.CALLED, self._size * self._limit_s)
-        shard = Shard(brief.id, self._shard, self.grant.draw, params, seeds)
+        attempt = max(
+            self.grant.draw, int(self.grant.rollout % brief.per_shard > 0)
+        )  # a replay is no first try
+        shard = Shard(brief.id, self._shard, attempt, params, seeds)
         output = function(shard, self) if self.job.is_harness else function(shard)
         if inspect.iscoroutine(output) or isinstance(output, AsyncIterable):
             return self._follow_async(output)
