@@ -17,7 +17,7 @@ which come less often as the fleet grows.
 | How many run at once | `pace`, `limits` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
 | Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
-| How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame` |
+| How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
 | Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `probation`, `judge` |
 """
@@ -76,6 +76,7 @@ class Cell:
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
         self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
+        self._finish_at = math.inf
         self._may_answer = self._may_tidy = False
         self.judge = Judge(self._state, now)
 
@@ -152,6 +153,8 @@ class Cell:
         self._dealer.deal(now)
         if is_swept:
             self._sweep(now)
+        if is_swept or now >= self._finish_at:
+            self._finish_at = endgame.finish(state, bool(self._dealer.supply.any()), now)
         versions.after_dealing(state)
         self.judge.hold(self._dealer.supply, is_reviewed, now)
         changes, self._may_answer = state.journal.take(now), True
@@ -167,7 +170,6 @@ class Cell:
         waiting = endgame.waiting_grants(state)
         dealer.pass_waiting(waiting, now)
         endgame.recall(state, waiting, dealer.supply, now)
-        endgame.finish(state, bool(dealer.supply.any()), now)
         self._swept_at, self._sweep_at = now, now + max(MIN_SWEEP_S, SWEEP_S_PER_DRAW * state.draws.count)
 
     def _review(self, now: float) -> None:

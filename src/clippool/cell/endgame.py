@@ -4,10 +4,12 @@ Nothing here chooses between outcomes. It moves grants that have not begun, asks
 and gives up draws openly, as lost.
 """
 
+import math
+
 import numpy as np
 
 from clippool.cell import ending, pace
-from clippool.cell.columns import Array, grouped, ranks, totals, where
+from clippool.cell.columns import Array, ranks, totals, where
 from clippool.cell.dealing import are_sound
 from clippool.cell.state import State
 from clippool.cell.tables import OPEN
@@ -16,7 +18,7 @@ from clippool.wire.fleet import Do, Happened
 
 LAST_DRAWS, LAST_DRAWS_WITH_BACKLOG = 64, 16  # of a job, whose ends are told at once
 STALE_LEADS, STALE_S = 4, 2.0  # a grant that has waited for so many lead times, and so much more, is stale
-OVERDUE, MIN_OVERDUE_S = 2, 1.0  # the first is times the 99th percentile of the group's finished draws
+AHEAD_S = 1.0  # more than the time between two sweeps
 MAX_SHIFT = 0.25  # standard errors
 
 
@@ -62,8 +64,8 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
     draws.owe(rows[is_wanted], Do.RECALL)
 
 
-def finish(state: State, has_backlog: bool, now: float) -> None:
-    """Hurry each job's last draws, and close without them if it can."""
+def finish(state: State, has_backlog: bool, now: float) -> float:
+    """Hurry each job's last draws, and close without them if it can. Returns when it next may."""
     draws, jobs = state.draws, state.jobs
     is_dealt = (jobs.left > jobs.undealt) & (jobs.undealt == jobs.kept_back)
     is_last = is_dealt & (
@@ -72,7 +74,7 @@ def finish(state: State, has_backlog: bool, now: float) -> None:
     # No scores scatter by more than half of their range.
     may_spare = is_dealt & (jobs.left < MAX_SHIFT * np.sqrt(jobs.size) / 2) & (jobs.left != jobs.unspared)
     if not (is_ending := is_last | may_spare).any():
-        return
+        return math.inf
     rows = where(is_ending.take(draws.job))
     rows = rows[draws.phase[rows] == OPEN]
     job, owed = draws.job[rows], draws.owed[rows]
@@ -80,18 +82,29 @@ def finish(state: State, has_backlog: bool, now: float) -> None:
     draws.is_hurried[hurried] = True
     draws.owe(hurried[draws.owed[hurried] == 0], Do.HURRY)
 
-    rows = rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)]
-    ages_s = draws.age[rows] / state.workers.slowness[draws.worker[rows]]
-    rows = rows[ages_s > np.maximum(OVERDUE * state.groups.p99_s[state.group_rows(rows)], MIN_OVERDUE_S)]
-    rows = grouped(rows, draws.job[rows])
-    for one in where(
-        may_spare & (np.bincount(draws.job[rows], minlength=jobs.capacity) == jobs.left)
-    ).tolist():
+    return _give_up_overdue(state, rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)], now)
+
+
+def _give_up_overdue(state: State, rows: Array, now: float) -> float:
+    """Of these running draws, if they are all that their job has left. Returns when it may next be time."""
+    draws, jobs, workers, worker = state.draws, state.jobs, state.workers, state.draws.worker[rows]
+    # A hurried draw's end would have been heard, so it has run on since its worker's last frame.
+    since_s = np.minimum(now - workers.heard_at[worker], workers.beat_s[worker])
+    since_s *= draws.is_hurried[rows] & (draws.owed[rows] == 0)
+    ages_s, groups = (draws.age[rows] + since_s) / workers.slowness[worker], state.group_rows(rows)
+    is_near = ages_s + AHEAD_S > state.overdue.earliest_s(groups)
+    is_ready = np.bincount(draws.job[rows], is_near, jobs.capacity) == jobs.left
+    if not len(at := where(is_ready[draws.job[rows]])):
+        return math.inf
+    rows, waits_s = rows[at], np.full(jobs.capacity, -math.inf)
+    np.maximum.at(waits_s, draws.job[rows], state.overdue.age_s(groups[at]) - ages_s[at])
+    for one in where(np.isfinite(waits_s) & (waits_s < 0)).tolist():
         own = rows[draws.job[rows] == one]
         if _can_spare(state, one, draws.group[own]):
             ending.give_up(state, ending.lose(state, own, Cause.OVERDUE, now))
         else:
             jobs.unspared[one] = len(own)
+    return now + float(waits_s[waits_s >= 0].min(initial=math.inf))
 
 
 def _can_spare(state: State, job: int, unknown: Array) -> bool:

@@ -50,6 +50,7 @@ def start_of(bins: Array) -> Array:
 
 def tally(state: State, groups: Array, seconds: Array, weight: float = 1.0) -> None:
     np.add.at(state.groups.finished.reshape(-1), groups * BINS + bins_of(seconds), np.float32(weight))
+    state.overdue.note(groups, seconds, weight)
 
 
 def review(state: State, running: Running) -> int:

@@ -9,6 +9,7 @@ from clippool.cell.columns import Array, Shortlist, where
 from clippool.cell.eligibility import Eligibility
 from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
+from clippool.cell.overdue import Overdue
 from clippool.cell.strikes import Strikes
 from clippool.cell.tables import (
     LISTED,
@@ -44,6 +45,7 @@ class State:
         self.groups, self.moments, self.shards = Groups(), Moments(), Shards()
         self.runs, self.reserved = RunTable(), Reserved()
         self.has_shard_workers = False  # or has ever had
+        self.overdue = Overdue(self.groups)
         self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, leader_id)

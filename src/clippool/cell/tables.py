@@ -325,7 +325,10 @@ class Groups(Arena):
     finished = column(np.float32, 0, BINS)
     hazard = column(np.float32, 0, BINS)  # cumulative, up to the start of each bin
     count = column(np.float32)  # of finished draws at the last review
-    p99_s = column(np.float32, math.inf)
+    p99_s = column(np.float32, math.inf)  # the end of its bin
+    key = column(np.uint32)  # of its lengths in `Overdue`, once it has any
+    ranked = column(np.float32)  # how many had finished when those were last ranked
+    ranked_s = column(np.float32)  # and their exact 99th percentile then
     ripe_s = column(np.float32, math.inf)  # by this age nearly all have ended
     hung = column(np.intp)  # draws that got the declared score at a learnt limit, and may have been only slow
     was_waited_for = column(bool)

@@ -49,4 +49,5 @@ def tidy(state: State) -> None:
     for arena in state.by_job:
         arena.fit(jobs.capacity)
         arena.shrink()
+    state.overdue.prune()
     state.eligibility.tidy()
