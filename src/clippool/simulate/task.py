@@ -14,7 +14,7 @@ from clippool.model.shard import Rollout, Shard, rollout
 from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.simulate.rollouts import Metric
 
-TASK = f"{__name__}:run_rollout"
+TASK = f"{__name__}:run_shard"  # a liar can claim a precision only for a shard that it runs whole
 CONDUCT_VARIABLE = "CLIPPOOL_SIMULATED_CONDUCT"
 ROLLOUT_S = 0.001
 SLOW_OUTCOME = 3  # a rollout that scores below the truth takes this many times as long
