@@ -123,13 +123,16 @@ def test_the_wait_for_a_draw_that_is_given_up_is_latency_only_once_it_is_overdue
     assert audited(draws, reports_of(draws), seen_at=30).latency_s == pytest.approx(30 - 18 - 2 * 2, abs=0.05)
 
 
-def test_a_wait_is_put_down_to_a_first_draw_then_to_a_cross_check_and_then_to_the_service():
+def test_a_jobs_wait_is_split_by_its_causes():
     reports = reports_of(draws := logged())
     draws["fate"][0], draws["starts_at"][0], draws["ends_at"][0] = STOPPED, 18, 21
     trial = draws[5:6].copy()
     trial["is_trial"], trial["ends_at"] = True, 23
     waits_s = audited(np.r_[draws, trial], reports, seen_at=26).waits_s
-    assert waits_s == pytest.approx({"first_draw": 1, "cross_check": 2, "service": 3})
+    assert waits_s == pytest.approx({"first_draw": 1, "silent_worker": 0, "cross_check": 2, "service": 3})
+    draws["fate"][0], draws["ends_at"][0] = INTERRUPTED, 18.5
+    waits_s = audited(draws, reports, seen_at=26).waits_s
+    assert waits_s == pytest.approx({"first_draw": 0, "silent_worker": 3.5, "cross_check": 0, "service": 2.5})
 
 
 def test_false_scores_show_as_bias():

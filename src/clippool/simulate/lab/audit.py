@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.cell.silence import LEASE_S
 from clippool.client import AsyncClient
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
@@ -28,7 +29,7 @@ from clippool.simulate.rollouts import summarize_each
 from clippool.simulate.team import digest_of
 
 INTERVALS = "interval", "interval_these_tasks"
-WAITS = "first_draw", "cross_check", "service"
+WAITS = "first_draw", "silent_worker", "cross_check", "service"
 
 
 class Wrong(Exception):
@@ -115,7 +116,7 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
         redone=int(is_redone.sum()),
         false_scores=int((draws["score"] != draws["true_score"])[counted].sum()),
     )
-    audit.waits_s = _waits_s(lab, audit.seen, draws, draws[counted], replaced, trials)
+    audit.waits_s = _waits_s(lab, audit.seen, draws, counted, trials)
     audit.latency_s = sum(audit.waits_s.values())
     audit.redrawn, audit.convicted = result.redrawn, result.convicted_workers
     audit.plain_mean = result.plain_mean
@@ -127,18 +128,23 @@ def check(lab: Lab, audit: Audit, read: Job, reports: list[CountedReport], draws
 
 
 def _waits_s(
-    lab: Lab, seen: Seen, draws: Draws, counted: Draws, replaced: Draws, trials: Draws
+    lab: Lab, seen: Seen, draws: Draws, counted: NDArray[np.intp], trials: Draws
 ) -> dict[str, float]:
-    """What the job waited for after its map phase. Each wait is put down to the first of these causes.
+    """What the job waited for after its map phase. Each moment is put down to the first of these causes.
 
-    A first draw may run on after its stand-in has ended. A sound worker's trial may check another's score.
+    An earlier draw may run on after its stand-in has ended. If its worker dies, that shows only after a
+    lease. A sound worker's trial may check another's scores.
     """
-    overdue_at = replaced["starts_at"] + overdue_after_s(counted["seconds"])
+    places, counts_at = _places(seen.job, draws), np.zeros(seen.job.size, np.intp)
+    counts_at[places[counted]] = counted
+    earlier = draws[np.arange(len(draws)) < counts_at[places]]
+    overdue_at = earlier["starts_at"] + overdue_after_s(draws["seconds"][counted])
     slow = [machine.number for machine in machines_of(lab) if machine.slowness > 1] if len(trials) else []
     checks = trials[(trials["fate"] == SCORED) & ~np.isin(trials["machine"], slow)]
     ends_at = (
-        map_end(seen.job, draws, counted),
-        np.minimum(replaced["ends_at"], overdue_at).max(initial=0),
+        map_end(seen.job, draws, draws[counted]),
+        np.minimum(earlier["ends_at"], overdue_at).max(initial=0),
+        (earlier["ends_at"][earlier["fate"] == INTERRUPTED] + LEASE_S).max(initial=0),
         checks["ends_at"][checks["ends_at"] < seen.at].max(initial=0),
         seen.at,
     )
