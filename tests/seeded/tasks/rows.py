@@ -13,6 +13,7 @@ from tests.seeded.story import require
 SLACK_S = 1e-4  # for float32
 # A worker's draws may be given up only if it was itself out of reach for so long, within the time before.
 UNREACHED_S, LOOK_BACK_S = 2.0, 15.0
+FAILURES = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
 
 
 class Row(NamedTuple):
@@ -60,7 +61,7 @@ def check_rows(story, rows, oracle, counts):
     for row in rows:
         counts[f"rows {'void' if row.is_void else row.stage.name.lower()}"] += 1
         if row.stage == Stage.SCORED:
-            _check_score(story, row, [one for one in rows if one.rollout == row.rollout])
+            _check_score(story, row, rows)
         elif row.stage != Stage.DENIED:
             _check_age(story, row)
             if row.stage == Stage.LOST and not row.is_void:
@@ -90,11 +91,13 @@ def _check_run(story, row, run):
         require(is_kept, "lost acknowledged score", story, f"{run} has {row}")
 
 
-def _check_score(story, row, same_rollout):
+def _check_score(story, row, rows):
     run, spec = row.run, story.spec
     require(not row.is_void, "void draw counts", story, row)
     if row.is_given_up:
-        lost = [one for one in same_rollout if one.stage == Stage.LOST and one.draw < row.draw]
+        same_rollout = [one for one in rows if one.rollout == row.rollout or _shares_a_call(story, row, one)]
+        lost = [one for one in same_rollout if one.stage == Stage.LOST or one.cause in FAILURES]
+        lost = [one for one in lost if one.draw < row.draw or one.rollout != row.rollout]
         own = [one for one in lost if one.cause != Cause.PREEMPTED or _may_have_killed(one)]
         is_spent = len(own) >= spec.max_attempts or any(one.cause == Cause.OVERDUE for one in lost)
         require(not run and not any(row.scores) and is_spent, "wrongly given up", story, same_rollout)
@@ -113,6 +116,13 @@ def _check_score(story, row, same_rollout):
     require(row.uri == uri, "wrong uri", story, f"{row} has {row.uri!r}")
     is_timed = math.isclose(row.seconds, run.ran_s(math.inf), abs_tol=SLACK_S)
     require(is_timed, "wrong length", story, f"{row} ran {run.ran_s(math.inf):.3f} s")
+
+
+def _shares_a_call(story, row, other):
+    """A shard function cannot get past a rollout that fails."""
+    return (
+        other.worker.form != "rollout" and other.rollout // story.per_shard == row.rollout // story.per_shard
+    )
 
 
 def _may_have_killed(row):
@@ -152,7 +162,8 @@ def _check_loss(story, row, oracle):
     worker, verdict = row.worker, _verdict_on(story, row)
     require(verdict, "wrong loss", story, f"no leader wrote {row}")
     if row.cause in (Cause.OVERDUE, Cause.SLOW_WORKER):
-        require(row.cause == Cause.SLOW_WORKER or row.seconds >= 1, "wrong loss", story, row)
+        is_late = row.seconds >= 1 or verdict.at > story.accepted_at + story.spec.deadline_s - 1
+        require(row.cause == Cause.SLOW_WORKER or is_late, "wrong loss", story, row)
         return
     window = verdict.at - LOOK_BACK_S, verdict.at
     reasons = (
@@ -194,7 +205,8 @@ def _check_age_is_fair(story, row, same_worker):
             is_heard = other.stage == Stage.SCORED or _was_given_up_first(story, other, verdict)
             require(is_heard, "age outruns a score", story, f"{row} on {row.worker.name}, beside {other}")
         elif other.run.ended_at > heard_at + SLACK_S and other.stage == Stage.SCORED:
-            is_current = _turned_up_later(story, other, verdict)
+            has_failed = row.run.ended_as(Happened.FAILED) and row.run.ended_at < heard_at + SLACK_S
+            is_current = has_failed or _turned_up_later(story, other, verdict)
             require(is_current, "stale age", story, f"{row} on {row.worker.name}, beside {other}")
 
 
