@@ -179,23 +179,16 @@ def _check_loss(story, row, oracle):
 
 
 def _was_needless(story, row, verdict):
-    """A copy is stopped once an earlier draw of its rollout is scored. Its age would tell of that score."""
+    """A copy is stopped once an earlier draw of its rollout is scored."""
     earlier = (one for draw in range(row.draw) for one in story.verdicts.get((row.rollout, draw), ()))
-    is_scored = verdict and any(one.stage == Stage.SCORED and one.at <= verdict.at for one in earlier)
-    return is_scored and row.seconds <= MIN_AGE_S + SLACK_S
+    return any(one.stage == Stage.SCORED and one.at <= verdict.at for one in earlier)
 
 
 def _check_age_is_fair(story, row, same_worker):
     """An age is a time by which its worker's scores were heard, and the last such time."""
     verdict = _verdict_on(story, row)
     is_unknown = math.isnan(row.seconds) or row.cause == Cause.UNACCOUNTED
-    if (
-        is_unknown
-        or _was_told(row, verdict)
-        or row.run.is_misfit
-        or _was_needless(story, row, verdict)
-        or (verdict and verdict.is_scaled)
-    ):
+    if is_unknown or _was_told(row, verdict) or row.run.is_misfit or (verdict and verdict.is_scaled):
         return
     heard_at = row.run.started_at + row.seconds
     for other in same_worker:
