@@ -21,6 +21,7 @@ from clippool.model.causes import Cause
 from clippool.model.draws import DRAW, Draws, Runner, Stage
 from clippool.model.note import Note
 from clippool.model.spec import Metric, Spec, StoredSpec
+from clippool.model.stop import Goal
 from clippool.protocol.job.outcome import Sealed, conclude, pool_reports
 from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.exported import columns_of
@@ -42,6 +43,7 @@ class Shape:
     groups: int = 0
     broken: int = 0  # workers that score 0 on everything
     life_s: float = 1250  # of a worker, on average
+    goal: Goal | None = None
     is_dealt: bool = True  # or else one worker runs each shard
 
     def spec(self):
@@ -53,6 +55,7 @@ class Shape:
             60,
             task="a:b",
             seed=1,
+            stop=self.goal,
             rollouts_per_shard=self.per_shard,
             groups={f"g{at}": [[edges[at], edges[at + 1] - 1]] for at in range(self.groups)} or None,
             **{"metrics": metrics} if self.metrics > 1 else {"value_range": (0, 1)},
@@ -101,6 +104,7 @@ SHAPES = {
     "40,000, 4 a shard": Shape(50, 10_000, 4),
     "40,000, 3 broken": Shape(120, broken=3),
     "40,000, 8 metrics, 50 groups": Shape(120, metrics=8, groups=50),
+    "40,000, a goal that is missed": Shape(120, goal=Goal(0.001)),
     "1,000,000": Shape(1000, 50_000, workers=10_000),
 }
 

@@ -10,6 +10,7 @@ whole    the same scores, as whole shards
 dealt    a task's jobs: any worker runs each rollout, and a tenth of the draws are preempted
 broken   the same, with three workers that score 0 on everything
 metrics  the same, with 8 metrics and 50 groups
+goals    the same as dealt, with a goal that no look meets
 alone    as dealt, but the jobs end one at a time
 million  two dealt jobs of 1,000,000: a peek, each close, an export and a comparison
 """
@@ -34,6 +35,7 @@ from benchmarks.closing_draws import SHAPES
 from clippool.node.local import LocalCluster
 
 BURSTS = {"dealt": "40,000", "broken": "40,000, 3 broken", "metrics": "40,000, 8 metrics, 50 groups"}
+BURSTS["goals"] = "40,000, a goal that is missed"
 CASES = ["sdk", "whole", *BURSTS, "alone", "million"]
 MAX_ALONE = 20
 
@@ -147,11 +149,22 @@ class Run:
         self.say(f"{name} took {took_s:.3f} s. CPU: nodes {sum(cpu_s):.3f}, client {own_s:.3f}")
         return found
 
+    @asynccontextmanager
+    async def stalls(self, name):
+        waits_s = []
+        asking = asyncio.create_task(self.leader.keep_asking(waits_s))
+        yield
+        asking.cancel()
+        self.say(f"during {name}, a reducer took at most {max(waits_s):.3f} s to answer")
+
     async def million(self):
         one, other = jobs = await self.fill(shape := replace(SHAPES["1,000,000"], shards=options.large), 2)
-        peek = await self.read("a peek", one.handle.peek)
+        async with self.stalls("a peek"):
+            peek = await self.read("a peek", one.handle.peek)
         assert abs(peek.provisional_estimate - one.expected.estimate) < 10 / shape.shards
-        await self.in_turn(jobs, options.settle_s)
+        async with self.stalls("the closes and their archiving"):
+            await self.in_turn(jobs, options.settle_s)
+            await asyncio.sleep(options.settle_s)
         assert len(await self.read("an export", one.handle.rollouts)) == shape.shards * shape.per_shard
         await self.read("a comparison", lambda: self.client.compare(one.handle.id, other.handle.id))
 

@@ -4,6 +4,7 @@ So jobs of any kind fill in seconds, and all end in one turn. The real leader ha
 """
 
 import asyncio
+import time
 from collections import defaultdict
 from itertools import count
 
@@ -18,6 +19,7 @@ from clippool.protocol.reports.names import distinct
 from clippool.server.network import TcpNetwork
 
 EPOCH = 1000  # above the real leader's
+ASK_EVERY_S = 0.02
 
 
 class Leader:
@@ -53,6 +55,15 @@ class Leader:
             while not (entry := getattr(await self._call(reducer, read), "entry", None)):
                 await asyncio.sleep(0.05)
         self._nonces[key] = entry.nonce
+
+    async def keep_asking(self, waits_s):
+        """Note how long all the reducers take to say that they know no such job."""
+        read = ReadJob(self._map.version, 1, "count")
+        while True:
+            began_at = time.monotonic()
+            await asyncio.shield(asyncio.gather(*(self._call(one, read) for one in self._reducers)))
+            waits_s.append(time.monotonic() - began_at)
+            await asyncio.sleep(ASK_EVERY_S)
 
     def writes(self, parts, is_over=False):
         """By reducer, of these `Draws` by job."""

@@ -25,6 +25,8 @@ from clippool.stopping import Rule, Scores
 SOON_S = 0.05  # between readings, once a look has more reports
 LATER_S = 2.0  # otherwise, as when a report replaces another
 MAX_INLINE_SHARDS = 50_000  # of a job whose order is worked out on the event loop
+# Finding the complete shards reads a mark for each rollout, so a large job does not do it for each write.
+MAX_QUICK_ROLLOUTS, REST_S_PER_ROLLOUT = 10_000, 2e-6
 
 
 class GoalUnmet(Exception):
@@ -75,7 +77,7 @@ class Looks:
         self._table, self._job_errors = table, job_errors
         self.rule = Rule(spec) if spec.shards <= MAX_INLINE_SHARDS else None
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
-        self._is_reading, self._doubted = False, frozenset[str]()
+        self._is_reading, self._doubted, self._counts_from = False, frozenset[str](), -math.inf
         self.failed: Failed = None  # the job's `reruns.failed_before`, which the job keeps current
         self._failed_when_read: Failed = None
         self._error: Exception | None = None  # of a reading, until it is recorded
@@ -92,6 +94,10 @@ class Looks:
         self._doubted = doubted
         self._record_error(now)
         if self.rule and not self.is_current:
+            if now < self._counts_from and not (is_sealed or self._is_met):
+                return self._counts_from
+            if self._table.has_singles and (rollouts := self._table.layout.rollouts) > MAX_QUICK_ROLLOUTS:
+                self._counts_from = now + rollouts * REST_S_PER_ROLLOUT
             early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
             places = self._table.are_complete()[early].nonzero()[0]
             if not (readable := self.rule.readable(places)):
