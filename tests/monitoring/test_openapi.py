@@ -134,9 +134,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     for path in "rollouts", "rollouts/wanted", "rollouts/packed", "rollouts/columns":
         call(f"GET /v1/jobs/{{id}}/{path}", 200, job="api-doc-singly")
     call("GET /v1/jobs/{id}/shards", 200, job="api-doc-singly", query="?name=a")
-    call("POST /v1/work/take", 200, {"worker": worker})
-    call("POST /v1/work/mates", 200, worker)
-    call("POST /v1/work/tell", 200, {"worker": worker, "leaving": True})
+    call("POST /v1/work/{name}", 409, {"worker": worker})
     call("POST /v1/workers/ban", 200, {"worker": "api-doc"})
     call("GET /v1/workers", 200)
     call("POST /v1/limits/set", 200, {"name": "api-doc", "max_running": 4})
@@ -157,4 +155,8 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
         "/assets/{name}",
     ):
         call(f"GET {path}", 200)
-    assert call.succeeded == call.operations.keys() - {"POST /v1/records", "POST /v1/fleet"}  # not JSON
+    assert call.succeeded == call.operations.keys() - {
+        "POST /v1/records",
+        "POST /v1/fleet",
+        "POST /v1/work/{name}",
+    }

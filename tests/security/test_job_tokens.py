@@ -17,6 +17,7 @@ from clippool.simulate.checker.programs import shard_task
 from clippool.wire import stream
 from tests.node.harness import cli, command, eventually
 from tests.plain_http import assert_problem, new_id, report
+from tests.security.working import TASK, working
 
 pytestmark = pytest.mark.integration
 
@@ -96,7 +97,7 @@ def test_it_can_make_no_other_call(lab, job):
     token, allowed = job.token(shards=[0], worker="box", ttl_s=600), []
     for path, methods in lab.call("", "GET", "/openapi.json").json["paths"].items():
         for method, operation in methods.items():
-            target = path.format(id=job.id, shard=0, name="", team="red")
+            target = path.format(id=job.id, shard=0, name="take", team="red")
             if operation["security"] and lab.call(token, method.upper(), target).status != 403:
                 allowed.append(path)
     assert sorted(allowed) == ["/v1/jobs/{id}/failures", "/v1/records", "/v1/reports", "/v1/rollouts"]
@@ -191,18 +192,14 @@ def test_a_limited_fleet_reports_only_for_its_teams(lab, tokens, send):
 
 
 def test_a_limited_fleet_is_dealt_only_its_teams_shards(lab, tokens):
-    for team in "blue", "red", "green":
-        submit(lab, tokens[team], task="limited:run", params={"team": team}, priority=int(team == "blue"))
-    dealt = []
-
-    def take():
-        worker = {"name": f"w{len(dealt)}", "task": "limited:run", "zone": "z", "team": "blue"}
-        if assignment := lab.call(tokens["both"], "POST", "/v1/work/take", {"worker": worker}).json:
-            dealt.append(assignment["params"]["team"])
-        return len(dealt) >= 12
-
-    eventually(take)
-    assert set(dealt) == {"red", "green"}
+    spec = {"shards": 6, "deadline_s": 600, "task": TASK, "rollouts_per_shard": 1}
+    with lab.client(tokens["blue"]) as blue, working(lab, tokens["both"], "limited"):
+        urgent = blue.submit(new_id(), priority=1, **spec)
+        for team in "red", "green":
+            with lab.client(tokens[team]) as client:
+                assert client.submit(new_id(), **spec).result(90).rollouts == 6
+        urgent.cancel()
+        assert not urgent.status().result.rollouts_run
 
 
 def test_a_limited_fleets_worker_runs_jobs_whose_reports_name_its_token(lab, tokens):

@@ -8,6 +8,7 @@ import pytest
 import clippool
 from tests.node.harness import cli, eventually
 from tests.plain_http import assert_problem, new_id, report
+from tests.security.working import working
 
 pytestmark = pytest.mark.integration
 
@@ -137,22 +138,16 @@ def test_pages_are_full_among_other_teams_jobs(lab, tokens, red):
 
 def test_a_team_sees_its_own_workers_and_shared_ones(lab, tokens):
     def seen_by(token):
-        for name, own in (
-            ("reds", tokens["crimson"]),
-            ("blues", tokens["blue"]),
-            ("shared", lab.tokens["report"]),
-        ):
-            lab.call(
-                own,
-                "POST",
-                "/v1/work/tell",
-                {"worker": {"name": name, "task": "a:b", "zone": "z"}, "news": []},
-            )
         return {one["name"] for one in lab.call(token, "GET", "/v1/workers").json["workers"]}
 
-    eventually(lambda: seen_by(tokens["auditor"]) == {"reds", "blues", "shared"})
-    assert seen_by(tokens["blue"]) == {"blues", "shared"}
-    assert seen_by(lab.tokens["read"]) == {"shared"}
+    with (
+        working(lab, tokens["crimson"], "reds"),
+        working(lab, tokens["blue"], "blues"),
+        working(lab, lab.tokens["report"], "shared"),
+    ):
+        eventually(lambda: seen_by(tokens["auditor"]) == {"reds", "blues", "shared"})
+        assert seen_by(tokens["blue"]) == {"blues", "shared"}
+        assert seen_by(lab.tokens["read"]) == {"shared"}
 
 
 def test_the_metrics_and_the_nodes_name_no_job_or_team(lab, tokens, red):
