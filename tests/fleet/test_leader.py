@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -22,7 +22,7 @@ from tests.fleet.scenarios import scenario, until
 
 class Echo:
     def __init__(self, leader_id, now):
-        self.turns, self._unanswered = [], None
+        self.turns, self._unanswered, self.judge = [], None, MagicMock()
         self.set_verdicts, self.turn, self.unknown_jobs = Mock(), Mock(return_value=None), dict
 
     def hear(self, frames, hellos, now):

@@ -215,6 +215,9 @@ def fuzz(seed, rounds):
                 known = dict.fromkeys(np.frombuffer(columns[0], DRAW)["runner"].tolist())
                 copy.merge(*columns, b"", known, *CODES)
                 assert (copy.count, copy.sums(), copy.sizes()) == (table.count, table.sums(), table.sizes())
+                rows, keys = np.frombuffer(columns[0], DRAW), np.array(sorted(known)[::2], np.uint64)
+                theirs = np.frombuffer(table.run_by(keys.tobytes()), bool).nonzero()[0]
+                assert set(theirs) == set(rows["rollout"][np.isin(rows["runner"], keys)])
         table = random.choice(tables)
         try:
             table.gather(mangled(random, bytes(16)), mangled(random, b"\3" * 4), random.random() < 0.5, False)

@@ -17,7 +17,6 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
-from clippool.protocol.job.verdicts import voiding_note
 from clippool.protocol.placement.partitions import PARTITIONS, node_of
 from clippool.protocol.reports.values import Decision, Entry
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
@@ -25,7 +24,11 @@ from clippool.reducer.process import Reducer
 
 REFRESH_S = 1.0
 MAX_READS_PER_S = 3  # of all reducers together. Gossip spreads what any one has read
-OBEY_S = 2.0  # how long a reducer may take to redo its open jobs
+OBEY_S = 2.0  # how long a reducer may take to redo its open jobs, before a ban must ask again
+# A verdict on a worker of a large fleet redoes hundreds of jobs, and their leader reads each again. So after
+# the first few, a reducer asks for one at a time. None can close meanwhile without its redo.
+FIRST_REDOS, REDO_EVERY_S = 8, 0.1
+CHECKED_AT_ONCE = 50
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,7 @@ class Verdicts:
         self._reducer, self._peers, self._store = reducer, reducer.peers, reducer.ports.store
         self._rulings, self._now = reducer.replica.rulings, reducer.ports.clock.now
         self._applied = b""  # the digest of the rulings that jobs and schedulers were last told of
+        self._unchecked: dict[int, None] = {}  # the open jobs that may owe a redo to those rulings
         reducer.before_voting.append(self._start)
         reducer.driver.on_decided.append(self._on_decided)
         self._peers.handle_extension("verdicts", self._on_exchange)
@@ -123,39 +127,58 @@ class Verdicts:
         self._rulings.merge(rulings)
         if self._applied != self._rulings.digest:
             self._applied = self._rulings.digest
-            self._enforce(list(self._reducer.state.jobs))
+            self._check(self._reducer.state.jobs)
             self.on_change()
 
     # Open jobs
 
     def _on_decided(self, key: int, value: Decision) -> None:
         if self.all and isinstance(value, Entry) and value.spec.from_job:
-            asyncio.get_running_loop().call_soon(self._enforce, [key])
+            asyncio.get_running_loop().call_soon(self._enforce, key)
 
-    def _enforce(self, keys: Iterable[int]) -> None:
-        for key in keys:
-            if job := self._reducer.state.jobs.get(key):
-                self._reducer.replica.enforce_verdicts(job, self._now())
+    def _enforce(self, key: int) -> bool:
+        """Whether that asked for a redo."""
+        if not (job := self._reducer.state.jobs.get(key)) or job.notes.redos:
+            return False
+        self._reducer.replica.enforce_verdicts(job, self._now())
         self._reducer.driver.flush_soon()
+        return bool(job.notes.redos)
+
+    def _check(self, keys: Iterable[int]) -> None:
+        was_idle = not self._unchecked
+        self._unchecked |= dict.fromkeys(keys)
+        if was_idle and self._unchecked:
+            self._reducer.tasks.spawn(self._enforce_in_turn())
+
+    async def _enforce_in_turn(self) -> None:
+        """A job is checked again after each of its redos, which may have been for an earlier ruling."""
+        checked, asked, jobs = 0, 0, self._reducer.state.jobs
+        while self._unchecked:
+            key = next(iter(self._unchecked))
+            asked += (has_asked := self._enforce(key))
+            del self._unchecked[key]
+            if key in jobs and jobs[key].notes.redos:
+                self._unchecked[key] = None
+            if self._unchecked and has_asked and asked >= FIRST_REDOS:
+                await asyncio.sleep(REDO_EVERY_S)
+            elif self._unchecked and (checked := checked + 1) >= min(CHECKED_AT_ONCE, len(self._unchecked)):
+                checked = 0
+                await asyncio.sleep(TICK_S)
 
     async def _obey(self, partitions: Container[int]) -> None:
         """A job that is sealed may be closing on a promise that was given before the ruling came."""
         jobs, give_up_at = self._reducer.state.jobs, self._now() + OBEY_S
-        with_task = {
-            key: job
-            for key, job in jobs.items()
-            if job.entry and job.spec.task and job.partition in partitions
-        }
-        sealed_at = {key: job.step for key, job in with_task.items() if job.is_sealed}
-        while with_task := {
-            key: job
-            for key, job in with_task.items()
-            if jobs.get(key) is job
-            and (job.step == sealed_at.get(key) or job.notes.redos or voiding_note(job, self._rulings))
-        }:
+        own = [job for job in jobs.values() if job.entry and job.spec.task and job.partition in partitions]
+        sealed_at = {job.key: job.step for job in own if job.is_sealed}
+        self._check(job.key for job in own)
+        while own := [
+            job
+            for job in own
+            if jobs.get(job.key) is job
+            and (job.step == sealed_at.get(job.key) or job.notes.redos or job.key in self._unchecked)
+        ]:
             if self._now() > give_up_at:
                 raise Unavailable("some open jobs are yet to be redone")
-            self._enforce(with_task)
             await asyncio.sleep(RETRY_S)
 
     # Ruling

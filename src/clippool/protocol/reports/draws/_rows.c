@@ -779,6 +779,55 @@ static PyObject *leading_marks(Rows *self, PyObject *none) {
     return found;
 }
 
+typedef struct {
+    const char *keys; /* uint64, ascending */
+    size_t count;
+    uint8_t may_have[4096]; /* by a key's last bits */
+} Keys;
+
+static int has_key(const Keys *set, uint64_t key) {
+    size_t low = 0, high = set->may_have[key % sizeof set->may_have] ? set->count : 0;
+    while (low < high) {
+        uint64_t middle;
+        memcpy(&middle, set->keys + 8 * ((low + high) / 2), 8);
+        if (middle == key)
+            return 1;
+        middle < key ? (low = (low + high) / 2 + 1) : (high = (low + high) / 2);
+    }
+    return 0;
+}
+
+static int has_key_in_list(const Rows *self, const Keys *set, uint32_t next) {
+    for (; next; next = link_at(self, next)->next)
+        if (has_key(set, ((const Cell *)(link_at(self, next) + 1))->runner))
+            return 1;
+    return 0;
+}
+
+static PyObject *run_by(Rows *self, PyObject *arguments) {
+    Keys set = {0};
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(arguments, "y#", &set.keys, &size))
+        return NULL;
+    if (size % 8)
+        return PyErr_Format(PyExc_ValueError, "the keys must be uint64");
+    for (uint64_t key; set.count < (size_t)size / 8; set.count++) {
+        memcpy(&key, set.keys + 8 * set.count, 8);
+        set.may_have[key % sizeof set.may_have] = 1;
+    }
+    PyObject *found = PyBytes_FromStringAndSize(NULL, self->rollouts);
+    if (found)
+        memset(PyBytes_AS_STRING(found), 0, self->rollouts);
+    for (Py_ssize_t rollout = 0; found && self->count && size && rollout < self->rollouts; rollout++) {
+        int marks = self->marks[rollout], sent = self->sent ? self->sent_marks[rollout] : 0;
+        PyBytes_AS_STRING(found)[rollout] =
+            ((marks & STAGE || sent & IN_FIRST) && has_key(&set, first_of(self, rollout)->runner)) ||
+            (marks & HAS_LATER && has_key_in_list(self, &set, self->latest[rollout])) ||
+            (sent & LINKED && has_key_in_list(self, &set, self->sent_links[rollout]));
+    }
+    return found;
+}
+
 static PyObject *get_sent_marks(Rows *self, PyObject *none) {
     return PyBytes_FromStringAndSize(self->sent ? (char *)self->sent_marks : "", self->sent ? self->rollouts : 0);
 }
@@ -827,6 +876,7 @@ static PyTypeObject RowsType = {
     .tp_methods = (PyMethodDef[]){{"merge", (PyCFunction)merge_copy, METH_VARARGS},
                                   {"gather", (PyCFunction)gather, METH_VARARGS},
                                   {"runners_of", (PyCFunction)runners_of, METH_VARARGS},
+                                  {"run_by", (PyCFunction)run_by, METH_VARARGS},
                                   {"frozen", (PyCFunction)frozen, METH_NOARGS},
                                   {"leading_marks", (PyCFunction)leading_marks, METH_NOARGS},
                                   {"marks", (PyCFunction)get_marks, METH_NOARGS},

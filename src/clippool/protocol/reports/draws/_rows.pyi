@@ -42,6 +42,9 @@ class Rows:
     def runners_of(self, rollouts: bytes, is_settled: bool, /) -> bytes:
         """The distinct keys of their rows' runners, as uint64 in no order."""
 
+    def run_by(self, runners: bytes, /) -> bytes:
+        """A bool for each rollout: whether any row of it is of these runners, which are ascending uint64."""
+
     def frozen(self) -> Rows:
         """The table as it is now, with no ages. They share their memory until a row of this one changes."""
 

@@ -1,7 +1,8 @@
 """The runners of all the draws that a replica holds. Jobs share them, since a fleet serves many."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import filterfalse
+from itertools import filterfalse, islice
 
 import msgspec
 import numpy as np
@@ -19,6 +20,7 @@ class Runners:
         self.by_key: dict[int, Runner] = {}
         self._kept: dict[int, Runner] | None = None  # by the pruning that is under way
         self._last_kept = 0
+        self._by_name, self._named = defaultdict[str, list[int]](list), 0  # the first so many of `by_key`
 
     def add(self, runners: Mapping[int, Runner]) -> None:
         """Call along with each merge of rows."""
@@ -35,6 +37,14 @@ class Runners:
         listed = keys.tolist()
         return dict(zip(listed, map(self.by_key.__getitem__, listed), strict=True))
 
+    def keys_of(self, workers: Iterable[str]) -> NDArray[np.uint64]:
+        """Of the runners that are among these workers, ascending."""
+        for key, runner in islice(reversed(self.by_key.items()), len(self.by_key) - self._named):
+            for name in {runner.name, *runner.workers}:
+                self._by_name[name].append(key)
+        self._named = len(self.by_key)
+        return np.array(sorted({key for name in workers for key in self._by_name.get(name, ())}), np.uint64)
+
     def prune(self, in_use: Iterable[NDArray[np.uint64]]) -> Iterator[None]:
         """Forget the others, if there may be many. It yields after each step, and rows may come meanwhile."""
         if self._kept is not None or len(self.by_key) <= max(MIN_RUNNERS_TO_PRUNE, 2 * self._last_kept):
@@ -44,6 +54,7 @@ class Runners:
             for keys in in_use:
                 kept.update(self.of(keys))
                 yield
-            self.by_key, self._last_kept = kept, len(kept)
+            self.by_key, self._last_kept, self._named = kept, len(kept), 0
+            self._by_name.clear()
         finally:
             self._kept = None
