@@ -783,9 +783,9 @@ typedef struct {
     const char *keys; /* uint64, ascending */
     size_t count;
     uint8_t may_have[4096]; /* by a key's last bits */
-} Keys;
+} Sought;
 
-static int has_key(const Keys *set, uint64_t key) {
+static int has_key(const Sought *set, uint64_t key) {
     size_t low = 0, high = set->may_have[key % sizeof set->may_have] ? set->count : 0;
     while (low < high) {
         uint64_t middle;
@@ -797,7 +797,7 @@ static int has_key(const Keys *set, uint64_t key) {
     return 0;
 }
 
-static int has_key_in_list(const Rows *self, const Keys *set, uint32_t next) {
+static int has_key_in_list(const Rows *self, const Sought *set, uint32_t next) {
     for (; next; next = link_at(self, next)->next)
         if (has_key(set, ((const Cell *)(link_at(self, next) + 1))->runner))
             return 1;
@@ -805,7 +805,7 @@ static int has_key_in_list(const Rows *self, const Keys *set, uint32_t next) {
 }
 
 static PyObject *run_by(Rows *self, PyObject *arguments) {
-    Keys set = {0};
+    Sought set = {0};
     Py_ssize_t size;
     if (!PyArg_ParseTuple(arguments, "y#", &set.keys, &size))
         return NULL;
