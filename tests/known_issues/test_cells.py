@@ -2,26 +2,11 @@
 
 import pytest
 
-from clippool.cell.silence import RESTART_LEASE_S
 from tests.cell.evaluations import Evaluation
-from tests.cell.test_frames import started
 from tests.cell.test_truth import MAX_EXTRA, SLOW, runs_of
-from tests.cell.world import steady
 from tests.known_issues.test_bounds import known
 
 pytestmark = pytest.mark.slow
-
-
-@known("a leader counts only the time for which it has listened itself")
-def test_new_leaders_do_not_put_off_the_loss_of_draws_whose_ages_are_forgotten():
-    world, job, gone, _ = started(steady(1), shards=4)
-    world.turn_s = 0.2
-    gone.die()
-    job.ages.clear()
-    for _ in range(4):
-        world.new_leader()
-        world.run(RESTART_LEASE_S * 2 / 3)
-    assert job.lost
 
 
 @known("a new fleet's slow workers fill their slots before they are found, and those draws run again")

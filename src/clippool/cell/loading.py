@@ -69,6 +69,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     if not jobs.refusal[job]:
         _describe(state, job, loaded)
         jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
+        jobs.watched_s[job] = loaded.watched_s
         limits.describe(state, job, loaded)
         backups.describe(state, job, loaded)
         seeding.describe(state, job, loaded)

@@ -75,7 +75,8 @@ class Silence:
         is_late[late] = True
         rows = where(is_late[draws.worker])
         worker, ages_s = draws.worker[rows], draws.age[rows]
-        waits_s = np.where(np.isnan(ages_s), RESTART_LEASE_S, np.minimum(AGE_SHARE * ages_s, MAX_LEASE_S))
+        left_s = np.maximum(RESTART_LEASE_S - state.jobs.watched_s[draws.job[rows]], 0)
+        waits_s = np.where(np.isnan(ages_s), left_s, np.minimum(AGE_SHARE * ages_s, MAX_LEASE_S))
         counts = np.maximum(totals(worker, ages_s != 0, workers.capacity), 1)
         is_late &= silent_s > np.maximum(np.bincount(worker, waits_s, workers.capacity) / counts, leases_s)
         is_late |= workers.fate > 0

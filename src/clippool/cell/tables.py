@@ -123,6 +123,7 @@ class JobTable(Table):
     max_attempts = column(np.intp)
     deadline_s = column(np.float64)
     ends_at = column(np.float64, math.inf)  # its deadline
+    watched_s = column(np.float64)  # as in `Loaded`
     cleanup_s = column(np.float64)
     has_range = column(bool)
     may_hedge = column(bool)  # a rollout may run again while its stopped draw cleans up

@@ -9,6 +9,7 @@ from collections import Counter
 
 import pytest
 
+from clippool.cell.silence import RESTART_LEASE_S
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
@@ -267,6 +268,18 @@ class AllNodesRestartAndSomeWorkersNeverReturn(History):
     def expect(self, rows):
         assert set(losses(rows)) == {Cause.UNACCOUNTED}
         assert {row.worker for row in rows if row.cause == Cause.UNACCOUNTED} == {self.workers[0]}
+
+
+class LeadersKeepChangingAfterAllNodesRestart(AllNodesRestartAndSomeWorkersNeverReturn):
+    """None leads for as long as a worker whose ages are forgotten is awaited."""
+
+    async def unfold(self):
+        await super().unfold()
+        for node in "n1", "n2", "n0", "n1":
+            await asyncio.sleep(RESTART_LEASE_S / 3)
+            assert not self.verdicts(Stage.LOST) or node == "n1"
+            self.lead(node)
+        assert self.verdicts(Stage.LOST)
 
 
 class OneReplicaMissesWritesAndAnotherRestarts(History):

@@ -121,6 +121,11 @@ class Reading:
             draws = draws.take((~are_scored).nonzero()[0])
         # A report that only some of them have may be missing at the seal.
         is_done |= np.logical_and.reduce([_flags(one.reported, len(is_done)) for one in self._held])
+        ages_s = _ages_in(draws, b"".join(map(self._believed, self._held, self._ahead)))
+        # Only the workers of draws whose ages are doubted here may have been heard just now.
+        is_doubting = any(self._ahead) and not np.array_equal(
+            np.isnan(ages_s), np.isnan(_ages_in(draws, b"".join(one.ages for one in self._held)))
+        )
         return Loaded(
             job_token(key_of(entry.id), entry.nonce),
             entry.id,
@@ -131,24 +136,24 @@ class Reading:
             is_done,
             draws,
             void_rows(draws.array, draws.runners, self._redos, self._layout.per_shard),
-            self._ages_of(draws),
+            ages_s,
             max((one.sample for one in self._held), key=lambda sample: len(sample.rows)),
             frozenset(kept_out(self._redos)),
             inherited=frozenset(entry.versions),
-            watched_s=min(one.watched_s for one in self._held),
+            watched_s=0 if is_doubting else min(one.watched_s for one in self._held),
             note=add_up([one.note for one in self._held]),
             elapsed_s=max(one.age_s for one in self._held),
         )
 
-    def _ages_of(self, draws: Draws) -> NDArray[np.float32]:
-        ages_s, keys = np.full(len(draws.array), np.nan, np.float32), draw_keys(draws.array)
-        if len(keys):
-            believed = (
-                without(one.ages, self._open, np.fromiter(ahead, np.uint64))
-                for one, ahead in zip(self._held, self._ahead, strict=True)
-            )
-            ages = np.frombuffer(b"".join(believed), AGE)
-            places = keys.searchsorted(aged := draw_keys(ages)).clip(max=len(keys) - 1)
-            fit = (keys.take(places) == aged) & (draws.array["stage"].take(places) == Stage.GRANTED)
-            np.fmax.at(ages_s, places.compress(fit), ages["seconds"].compress(fit))
-        return ages_s
+    def _believed(self, held: HeldDraws, ahead: set[int]) -> bytes:
+        return without(held.ages, self._open, np.fromiter(ahead, np.uint64))
+
+
+def _ages_in(draws: Draws, listed: bytes) -> NDArray[np.float32]:
+    ages_s, keys = np.full(len(draws.array), np.nan, np.float32), draw_keys(draws.array)
+    if len(keys):
+        ages = np.frombuffer(listed, AGE)
+        places = keys.searchsorted(aged := draw_keys(ages)).clip(max=len(keys) - 1)
+        fit = (keys.take(places) == aged) & (draws.array["stage"].take(places) == Stage.GRANTED)
+        np.fmax.at(ages_s, places.compress(fit), ages["seconds"].compress(fit))
+    return ages_s
