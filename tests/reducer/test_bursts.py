@@ -7,15 +7,19 @@ from itertools import count, islice
 import msgspec
 import pytest
 
+from clippool.model.errors import Unavailable
+from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol.ingest.validation import Judge
 from clippool.protocol.job import costs
-from clippool.protocol.job.outcome import conclude
-from clippool.reducer import pooler, resends
+from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.reducer import lending, pooler, resends
 from clippool.reducer.lending import Lending
+from tests.protocol.written import GRANTED
 from tests.reducer.staging import report, run, submit, until
 from tests.reducer.test_blobs import acceptors_of, hold_votes, spy_on
+from tests.reducer.test_held_draws import Leader, scores
 from tests.seeded.world import Process
 
 SHARDS = 20
@@ -131,4 +135,32 @@ def test_jobs_that_are_pooled_beside_the_loop_are_lent_too(monkeypatch):
 
     monkeypatch.setattr(costs, "MAX_LIGHT_S", 0)
     monkeypatch.setattr(Process, "_offload", slowly)
+    run(scenario)
+
+
+@pytest.mark.parametrize("sibling", ["has the draws", "lacks one", "needs the ages"])
+def test_a_replica_pools_a_borrowed_job_of_draws_from_its_own_table_if_that_is_the_same(sibling, monkeypatch):
+    async def scenario(world):
+        leader = await Leader(world).submit()
+        await leader.write(scores(range(999)))
+        if sibling == "lacks one":
+            await leader.write(scores([999]), ["n0/0", "n1/0"])
+        if sibling == "needs the ages":
+            await leader.write(scores([999], stage=GRANTED), ages=[(999, 0, 5)])
+        lender, borrower = (world.processes[name].reducer for name in ("n0/0", "n2/0"))
+        own, other = (one.state.jobs[key_of("job")] for one in (lender, borrower))
+        own.table.seal_ages(own.table.draws.ages())
+        other.register.promise((1, 1, 0))
+        sealed = Sealed(own.entry, *own.table.snapshot(lender.state.names), [], Note(), "deadline", True)
+        closed = await world.call(
+            lambda one: one.driver.pooler._lending.pooled_by("n2/0", sealed, True), "n0/0"
+        )
+        if sibling == "lacks one":
+            assert isinstance(closed, Unavailable)
+        else:
+            assert closed == conclude(sealed, closed.closed_ms)
+            assert (len(bodies[0]) > 40_000) == (sibling == "needs the ages")
+
+    bodies, decode = [], lending._decode_sealed
+    monkeypatch.setattr(lending, "_decode_sealed", lambda body: bodies.append(body) or decode(body))
     run(scenario)

@@ -15,7 +15,7 @@ def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_poo
 
     async def main():
         one = pooler.Pooler(
-            lambda *_: events.append("x"), MagicMock(), SimpleNamespace(clock=clock, release=""), None
+            lambda *_: events.append("x"), MagicMock(), SimpleNamespace(clock=clock, release=""), None, None
         )
         for key in range(40):
             asker = SimpleNamespace(job=SimpleNamespace(key=key), needs=lambda _, key=key: key % 2)
@@ -34,7 +34,9 @@ def test_a_busy_loop_with_a_crowd_to_pool_still_has_the_turns_for_a_submit_befor
     clock = SimpleNamespace(now=lambda: sum(spent_s), wall_ns=lambda: 0)
 
     async def main():
-        one = pooler.Pooler(lambda *_: None, MagicMock(), SimpleNamespace(clock=clock, release=""), None)
+        one = pooler.Pooler(
+            lambda *_: None, MagicMock(), SimpleNamespace(clock=clock, release=""), None, None
+        )
         asker = SimpleNamespace(job=SimpleNamespace(key=0), needs=lambda _: True)
         for _ in range(200):
             one.add(asker, SimpleNamespace(entry=entry_of(), reports=Reports()))

@@ -80,7 +80,7 @@ class Driver:
         on_result: Callable[[int, Closed], None],
     ) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
-        self.pooler = Pooler(self._on_pooled, peers, ports, tasks)
+        self.pooler = Pooler(self._on_pooled, peers, ports, tasks, replica.state)
         self._blob_transfer = BlobTransfer(replica, peers, ports, tasks, self.flush, self.durable)
         self._fillings = Fillings(replica.state, tasks, ports.clock.now)
         self._resends = Resends(replica.state, tasks, ports.clock.now)

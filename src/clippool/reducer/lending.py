@@ -10,9 +10,12 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
+from clippool.protocol.consensus.state import State
 from clippool.protocol.job.outcome import Pooled, Sealed
 from clippool.protocol.messages import Extension, encode
-from clippool.protocol.reports.values import Closed
+from clippool.protocol.reports.draws.sealed import shown_ages
+from clippool.protocol.reports.values import NO_REPORTS, Closed, Reports
 from clippool.reducer.peers import Peers
 
 _decode_sealed = msgspec.msgpack.Decoder(Sealed).decode
@@ -27,7 +30,9 @@ class Lending:
         release: str,
         on_offer: Callable[[str], None],
         conclude: Callable[[Sealed], Awaitable[Pooled]],
+        state: State,
     ) -> None:
+        self._state = state
         self._peers, self._on_offer, self._conclude = peers, on_offer, conclude
         # No other release knows these names, so none takes part.
         self._offer_name, self._pool_name = f"offer to pool {release}", f"pool {release}"
@@ -44,13 +49,27 @@ class Lending:
         self._on_offer(body.decode())
         return b""
 
-    async def pooled_by(self, sibling: str, sealed: Sealed) -> Closed:
-        """Raises `Unavailable`."""
-        lean = sealed._replace(reports=replace(sealed.reports.for_folding(), uris=b""))
+    async def pooled_by(self, sibling: str, sealed: Sealed, is_replica: bool) -> Closed:
+        """Raises `Unavailable`. A replica of the job has its draws, unless they show the proposer's ages."""
+        if is_replica and sealed.reports.draws.count and not shown_ages(sealed.reports.draws):
+            lean = sealed._replace(reports=Reports())
+        else:
+            lean = sealed._replace(reports=replace(sealed.reports.for_folding(), uris=b""))
         body = await self._peers.call_extension(sibling, self._pool_name, encode(lean))
         return msgspec.msgpack.decode(body, type=Closed)
 
     async def _pool(self, body: bytes) -> bytes:
-        if not isinstance(pooled := await self._conclude(_decode_sealed(body)), Closed):
+        sealed = _decode_sealed(body)
+        if sealed.reports.is_empty and sealed.digest != NO_REPORTS:
+            sealed = sealed._replace(reports=self._own_reports(sealed))
+        if not isinstance(pooled := await self._conclude(sealed), Closed):
             raise Unavailable("its lender must pool this job, and learn of its error")
         return encode(pooled)
+
+    def _own_reports(self, sealed: Sealed) -> Reports:
+        job = self._state.jobs.get(key_of(sealed.entry.id))
+        if job and job.entry and job.is_sealed and job.table.has_quick_snapshot:
+            reports, digest = job.table.snapshot(self._state.names)
+            if digest == sealed.digest:
+                return reports
+        raise Unavailable("this replica has other reports, so its lender must pool this job")

@@ -19,7 +19,7 @@ from clippool.reducer.looking import look, reports_in
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
 
-SLICES_AT_ONCE = 6  # with their `uri`s, which are not copied
+SLICES_AT_ONCE = 16  # with their `uri`s, which are not copied
 
 Read = Closed | tuple[list[JobState], Reports]
 

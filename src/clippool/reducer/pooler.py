@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from clippool.protocol.consensus.rounds import Round
+from clippool.protocol.consensus.state import State
 from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import Pooled, Sealed, conclude
 from clippool.protocol.reports.fold import for_folding
@@ -47,9 +48,14 @@ class Pooler:
     """Light jobs are pooled on the event loop. The others run off it, from a short queue and a long one."""
 
     def __init__(
-        self, on_pooled: Callable[[int, Sealed, Pooled], None], peers: Peers, ports: Ports, tasks: Tasks
+        self,
+        on_pooled: Callable[[int, Sealed, Pooled], None],
+        peers: Peers,
+        ports: Ports,
+        tasks: Tasks,
+        state: State,
     ) -> None:
-        self._lending = Lending(peers, ports.release, self._lend, self._conclude_borrowed)
+        self._lending = Lending(peers, ports.release, self._lend, self._conclude_borrowed, state)
         self._lent: set[int] = set()  # the keys of some that wait
         self._has_backlog = False  # since its last offer
         self._borrowed = 0  # short jobs that it has yet to pool
@@ -157,6 +163,6 @@ class Pooler:
                 self._tasks.spawn(self._pool_at(sibling, asker, sealed))
 
     async def _pool_at(self, sibling: str, asker: Round, sealed: Sealed) -> None:
-        closed = await self._lending.pooled_by(sibling, sealed)
+        closed = await self._lending.pooled_by(sibling, sealed, sibling in asker.placement.reducers)
         if asker.needs(sealed):
             self._on_pooled(asker.job.key, sealed, closed)
