@@ -19,6 +19,7 @@ from clippool.worker.crashes import Crashes
 from clippool.worker.seated.draw import Draw, cleanup_s_of
 from clippool.worker.seated.lanes import Kill, Lane, Process, Spawn, Tell
 from clippool.worker.seated.messages import (
+    SIGNAL_S,
     Decided,
     Ended,
     Event,
@@ -33,8 +34,7 @@ from clippool.worker.seated.messages import (
 from clippool.worker.seated.streaks import MIN_PROBES
 from clippool.worker.seated.traces import output_of, overran, trace_of
 
-SIGNAL_S = 0.5  # by which a signal to every process may reach a rollout's subprocess before the worker
-DOUBT_S = 5.0  # the same, if a subprocess is seen to have been ended by another's signal
+DOUBT_S = 5.0  # in place of SIGNAL_S, if a subprocess is seen to have been ended by another's signal
 PROBE_S = 2.0  # for which a new kind of error is kept back, in case its process proves spoilt
 FROZEN_S = 3.0  # for which a process must be seen to be frozen before it is killed
 KEPT_APART_S = 2.0

@@ -21,10 +21,9 @@ from msgspec.structs import replace
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Do, Happened
 from clippool.wire.work import WorkerInfo
-from clippool.worker.seated.crew import SIGNAL_S
 from clippool.worker.seated.draw import Draw
 from clippool.worker.seated.lanes import Kill, Spawn, Tell
-from clippool.worker.seated.messages import Ended, Event, Grant
+from clippool.worker.seated.messages import SIGNAL_S, Ended, Event, Grant
 from clippool.worker.seated.shard_call import Habit
 from clippool.worker.seated.shard_crew import ShardCrew
 from clippool.worker.seated.uplink import Order, Uplink

@@ -14,6 +14,8 @@ from clippool.model.causes import Cause
 from clippool.wire.fleet import Brief, Happened
 from clippool.wire.work import Form
 
+SIGNAL_S = 0.5  # by which a signal to every process may reach a rollout's subprocess before the worker
+
 
 class Grant(Struct, array_like=True, gc=False):
     id: int  # of the draw, from 1. It is unique within the worker

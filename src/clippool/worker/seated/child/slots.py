@@ -27,7 +27,7 @@ from clippool.worker.seated.child.output import flush_lines, mend_output
 from clippool.worker.seated.child.run import Job, Run
 from clippool.worker.seated.child.shard_run import ShardRun
 from clippool.worker.seated.child.ways import Ways
-from clippool.worker.seated.messages import Decided, Ended, Orders, Signalled, Spoilt, Started
+from clippool.worker.seated.messages import SIGNAL_S, Decided, Ended, Orders, Signalled, Spoilt, Started
 from clippool.worker.seated.traces import trace_of
 
 
@@ -54,6 +54,7 @@ class Slots:
         self._ended: deque[Run] = deque()  # whose subprocesses have yet to be ended
         self._leaky: list[Run] = []  # that were stopped, and whose calls run on
         self._slots = self._ends = 0
+        self._rests_until = 0.0  # it starts nothing, since its machine may be going
         self._outputs = sys.stdout, sys.stderr
         self._rings_when_idle = self._is_ticking = False
 
@@ -95,7 +96,7 @@ class Slots:
     def _fill(self) -> None:
         runs = self.runs
         with self._lock:
-            while self._order and len(runs) < self._slots:
+            while self._order and len(runs) < self._slots and not self._rests_until:
                 if not (run := self._waiting.pop(id := heapq.heappop(self._order)[1], None)):
                     continue
                 run.started_at = monotonic()
@@ -167,6 +168,8 @@ class Slots:
                 self._slots *= not run.spoils
             if run.offspring or run.calls:
                 end.is_doubtful = is_doubtful(run)
+                if end.is_doubtful:
+                    self._rests_until = self._rests_until or now + SIGNAL_S
                 self._note_leavings(run)
             run.release()
             del self.runs[run.id]
@@ -207,7 +210,10 @@ class Slots:
             if any(now > run.stopped_at + run.job.cleanup_s for run in self._leaky):
                 self._leaky.clear()
                 self._journal.tell(Spoilt("a stopped rollout has left a call that will not end"))
-            return TICK_S if self._is_ticking or stopping or self._leaky else math.inf
+            if 0 < self._rests_until <= now:
+                self._rests_until = 0
+                self.ways.soon(self._fill)
+            return TICK_S if self._is_ticking or stopping or self._leaky or self._rests_until else math.inf
 
     def stop_all(self) -> float:
         """Returns how long they may take to clean up."""
