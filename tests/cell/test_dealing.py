@@ -205,3 +205,14 @@ def test_a_store_that_is_slow_for_all_jobs_still_gets_them_done():
     world.fleet(2)
     world.submit(), world.submit()
     assert world.finish() < 60 and len(world.starts) == 40
+
+
+def test_a_worker_whose_link_has_closed_is_granted_nothing():
+    world = World(steady(0.2))
+    killed, _ = world.fleet(2)
+    world.run(2)
+    killed.is_alive = False
+    world.cell.on_closed([killed.link])
+    job = world.submit()
+    world.finish()
+    assert not job.lost

@@ -291,7 +291,9 @@ async def test_the_last_frame_before_a_close_is_delivered(upgrades):
     link.tasks[0].send(frame(b"leaving"))
     link.close()
     await link.running
-    await until(lambda: node.sent[-1][1].frames == [frame(b"leaving")])
+    await until(lambda: [frame(b"leaving")] in [sent.frames for _, sent in node.sent])
+    if upgrades:  # a tunnel has no socket of its own to close
+        await until(lambda: node.sent[-1][1].closed == node.sent[0][1].links)
 
 
 async def post(node, token, *piece):

@@ -129,6 +129,11 @@ class Cell:
         self._may_answer = True
         self._turn_at = min(self._turn_at, now if state.jobs.count else now + IDLE_S)
 
+    def on_closed(self, links: Iterable[int]) -> None:
+        """Their workers get no more grants until they are heard again. They may be calling another gate."""
+        rows = self._state.link_rows
+        self._state.workers.slots[[rows[link] for link in links if link in rows]] = 0
+
     def turn(self, now: float) -> Changes | None:
         self._now = now
         if now < self._turn_at:

@@ -132,7 +132,7 @@ class Cells(Operators):
         elif isinstance(message, Peers):
             self.gate.on_peers(message)
         elif isinstance(message, Frames):
-            if leader := self._leader_of(message.task):
+            if leader := (self._leader_of if message.links else self.leaders.get)(message.task):
                 leader.hear(sender, message)
         elif leader := self.leaders.get(message.task):
             if isinstance(message, Allowance):

@@ -59,6 +59,7 @@ class Link:
     worker: Worker
     held: list[tuple[bytes, Hello | None]] | None = None  # while its token is being checked
     name: str | None = None  # that the token was last admitted for
+    is_heard: bool = False  # a frame of it has been passed on
 
 
 class Gate:
@@ -83,7 +84,8 @@ class Gate:
         return link
 
     def close(self, link: Link) -> None:
-        self._links.pop(link.number, None)
+        if self._links.pop(link.number, None) and link.is_heard:
+            self._gathered_for(link.task).closed.append(link.number)
         self._gaps_s.pop(link.task, None)
 
     def take(self, link: Link, frame: bytes) -> None:
@@ -113,17 +115,21 @@ class Gate:
         for frame, hello in held:
             self._screen(link, frame, hello)
 
+    def _gathered_for(self, task: str) -> Frames:
+        if not self._is_turning:
+            self._is_turning = True
+            self._loop.call_soon(self._end_turn)
+        if not (gathered := self._gathered.get(task)):
+            gathered = self._gathered[task] = Frames(task, [], [], {})
+        return gathered
+
     def _gather(self, link: Link, frame: bytes, hello: Hello | None) -> None:
-        if not (gathered := self._gathered.get(link.task)):
-            gathered = self._gathered[link.task] = Frames(link.task, [], [], {})
+        gathered, link.is_heard = self._gathered_for(link.task), True
         if hello:
             gathered.hellos[len(gathered.links)] = hello
         gathered.links.append(link.number)
         gathered.frames.append(frame)
         gathered.size_bytes += len(frame)
-        if not self._is_turning:
-            self._is_turning = True
-            self._loop.call_soon(self._end_turn)
         if gathered.is_full:
             self._send(gathered)
             self._gathered[link.task] = Frames(link.task, [], [], {})
@@ -145,7 +151,7 @@ class Gate:
             self._send(frames)
 
     def _send(self, frames: Frames) -> None:
-        if frames.links:
+        if frames.links or frames.closed:
             self._tell_leader(frames)
 
     def _tell_leader(self, message: Frames | PeersWanted | Carried) -> None:

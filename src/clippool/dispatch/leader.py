@@ -26,7 +26,6 @@ from clippool.model.changes import Tokens
 from clippool.model.fleet import Verdict
 from clippool.reducer import contained
 from clippool.reducer.process import Reducer
-from clippool.wire.fleet import Hello
 
 QUIET_TURN_S, IDLE_TURN_S = 0.1, 1.0  # with no news: while it has jobs, and while it has none
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
@@ -64,7 +63,7 @@ class Leader:
     def hear(self, gate: str, frames: Frames) -> None:
         self.heard_at = self._port.now()
         if self._inbox_bytes < MAX_INBOX_BYTES:
-            self._gates[frames.links[0] >> GATE_SHIFT] = gate
+            self._gates[(frames.links or frames.closed)[0] >> GATE_SHIFT] = gate
             self._inbox.append(frames)
             self._inbox_bytes += frames.size_bytes
             self._turn_soon()
@@ -107,7 +106,7 @@ class Leader:
         self._turned_at, self._has_news, busy_s = now, False, self._busy_s()
         self._turn_in(QUIET_TURN_S if self.jobs else IDLE_TURN_S)
         if self._inbox:
-            self.cell.hear(*self._take_inbox(), now)
+            self._hear(self._take_inbox(), now)
         if self._inbox:
             self._has_news = True
             self._turn_in(0)
@@ -119,13 +118,19 @@ class Leader:
         self._judging.after_turn(now)
         self._pace.note(self._busy_s() - busy_s)
 
-    def _take_inbox(self) -> tuple[Messages, dict[int, Hello]]:
+    def _take_inbox(self) -> Frames:
         inbox = self._inbox.popleft()
         while self._inbox and not inbox.is_full:
             inbox.extend(self._inbox.popleft())
         self._inbox_bytes -= inbox.size_bytes
+        return inbox
+
+    def _hear(self, inbox: Frames, now: float) -> None:
         sizes = np.fromiter(map(len, inbox.frames), np.intp, len(inbox.frames))
-        return Messages(np.array(inbox.links, np.uint64), sizes, b"".join(inbox.frames)), inbox.hellos
+        frames = Messages(np.array(inbox.links, np.uint64), sizes, b"".join(inbox.frames))
+        self.cell.hear(frames, inbox.hellos, now)
+        if inbox.closed:
+            self.cell.on_closed(inbox.closed)
 
     def _on_saved(self, jobs: Tokens, number: int) -> None:
         self._contain(partial(self.cell.on_saved, jobs, number))

@@ -20,6 +20,7 @@ class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
     frames: list[bytes]
     hellos: dict[int, Hello]  # by place in `frames`
     size_bytes: int = 0  # of `frames`
+    closed: list[int] = []  # the links that have ended since
 
     @property
     def is_full(self) -> bool:
@@ -30,6 +31,7 @@ class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
             self.hellos[len(self.links) + at] = hello
         self.links += later.links
         self.frames += later.frames
+        self.closed += later.closed
         self.size_bytes += later.size_bytes
 
 
