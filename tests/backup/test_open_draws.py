@@ -5,12 +5,14 @@ import asyncio
 import numpy as np
 import pytest
 
+from clippool.model.draws import are_sent
 from clippool.model.spec import key_of
 from clippool.node.backup import closed_early, interrupted, packs, topping_up
 from clippool.node.backup.reach import reach
 from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.series import Series
 from clippool.node.backup.stores import open_store
+from clippool.protocol.reports.draws.table import HAS_SCORE
 from clippool.server import changes
 from clippool.storage.encoding import CheckedJob, unpack_reports
 from tests.node.test_backup_late import operator_of
@@ -112,7 +114,10 @@ def test_a_lost_clusters_job_comes_back_with_its_draws_and_marks_the_rest_as_unk
         result, stored = job.closed.job.result, unpack_reports(job.packed.counted)
         assert (result.interrupted, result.rollout_coverage, list(result.partial)) == (True, 6 / 20, [1])
         assert b"s3://secret/4" in stored.draws.text
-        assert (stored.array["shard"] - 25).tolist() == [6, 7]  # each has an unknown draw
+        assert stored.draws.array["rollout"][are_sent(stored.draws.array)].tolist() == [
+            6,
+            7,
+        ]  # each has an unknown draw
 
     story(test)
 
@@ -128,7 +133,7 @@ def test_old_disks_get_back_the_scores_that_came_first_though_the_same_draws_wer
         await backup.save()
         for _ in range(2):
             assert await topping_up.top_up(backup.operator, await backup.reach(), *backup.job())
-        assert np.flatnonzero(leader.holders()["n0/0"].table.seen()).tolist() == [5 + 4, 5 + 5]
+        assert np.flatnonzero(leader.holders()["n0/0"].table.draws.have_sent(HAS_SCORE)).tolist() == [4, 5]
         listed = await leader.rollouts()
         assert [(listed[1, at].scores, listed[1, at].uri) for at in (0, 1)] == [(1, "first")] * 2
         causes = [[loss.cause for loss in listed[0, at].lost] for at in range(3)]

@@ -18,6 +18,7 @@ from clippool.protocol.consensus.taking_over import taken_over
 from clippool.protocol.job.outcome import conclude, folded_at_close, pool_reports, without_unused
 from clippool.protocol.reports.drawn import RESUMED, draws_between
 from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.draws.sent import merged_draws
 from clippool.protocol.reports.fold import folded, rows_of_shard
 from clippool.protocol.reports.listing import listing_of
 from clippool.protocol.reports.sources import Folds, for_pooling, workers_in
@@ -124,7 +125,10 @@ def resumed(rows, more_rows, **changes):
     """The rollouts of a job that takes over these `rows`, and then draws more."""
     old, spec = conclude(sealed_of(SPEC, table(rows), "cancelled"), 3), replace(SPEC, **changes)
     taken = taken_over(spec, Resumed(spec, old).rows(table(rows)), Reports(), old=SPEC).reports
-    return listing_of(spec, replace(taken, draws=table(more_rows).draws)).counted()
+    later = (own := table(more_rows).draws).array.copy()
+    later["draw"] += len(rows)
+    both = merged_draws(taken.draws, replace(own, rows=later.tobytes()))
+    return listing_of(spec, replace(taken, draws=both)).counted()
 
 
 def test_a_resumed_job_keeps_scores_uris_and_lost_draws_in_its_own_layout():

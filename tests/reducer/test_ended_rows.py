@@ -8,13 +8,14 @@ import random
 import pytest
 
 from clippool.model.grants import Grant
-from clippool.model.provenance import LostDraw, Provenance
+from clippool.model.provenance import LostDraw, Provenance, worker_of
 from clippool.model.report import packed
-from clippool.model.rollouts import ReportedRollout
+from clippool.model.rollouts import Layout, ReportedRollout
 from clippool.model.spec import key_of
 from clippool.model.tokens import Caller
 from clippool.protocol.job import redo
 from clippool.protocol.reports import ended, values
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.singles import are_complete, arrived_in
 from clippool.server import rollouts
 from tests.reducer.staging import links_of, restart, run, until
@@ -36,15 +37,20 @@ async def redo_while_cut_off(world, worker=LIAR):
     return team, Team(world, via="n2/0")
 
 
+def checksums(team):
+    return {job.table.checksum() + job.table.draws.checksum for job in team.replicas()}
+
+
 async def heal(team):
     team.world.cuts.clear()
     await asyncio.sleep(10)
-    assert len({job.table.checksum() for job in team.replicas()}) == 1
+    assert len(checksums(team)) == 1
 
 
 async def workers_at_close(team):
     closed = await team.call("cancel")
     stored = await team.ask(lambda reducer: reducer.jobs.stored(closed))
+    stored = with_sent_packed(Layout.of(closed.spec), stored)
     sources = map(stored.names.get, stored.array["worker"].tolist())
     return [getattr(one, "worker", one) for one in sources]
 
@@ -54,7 +60,7 @@ async def test_a_cut_off_replica_brings_no_score_of_an_ended_token(world):
     team, cut_off = await redo_while_cut_off(world)
     await cut_off.report([1], worker=LIAR)
     await cut_off.send(pairs([2]), worker=LIAR.worker, token=LIAR.token)
-    assert team.replicas()[2].table.count == 6
+    assert team.replicas()[2].table.row_count == 6
     await heal(team)
     assert [job.table.extent.begun for job in team.replicas()] == [0, 0, 0]
     assert await workers_at_close(team) == []
@@ -80,7 +86,7 @@ async def test_an_ended_token_records_no_start(world):
         caller = Caller(frozenset(["report"]), grant=grant)
         pending = ReportedRollout("job", 1, 0, None, lost=(LostDraw(0, "retried"),), is_pending=True)
         receipt = await team.ask(lambda reducer: rollouts._save(reducer, [pending], caller))
-        return [one.code for one in receipt.refused], team.replicas()[0].table.count
+        return [one.code for one in receipt.refused], team.replicas()[0].table.row_count
 
     team, _ = await redo_while_cut_off(world)
     assert [await start(0), await start(1)] == [(["void"], 0), ([], 1)]
@@ -377,13 +383,15 @@ def test_no_replica_drops_a_row_until_all_would(monkeypatch):
 
 def assert_sound(job):
     table, names = job.table, job.table.tables.names
-    rows, seen = table.snapshot(names)[0].array, table.seen()
-    assert table.count == len(rows)
+    held, seen = with_sent_packed(table.layout, table.snapshot(names)[0]), table.seen_or_drawn()
+    rows = held.array
+    assert seen.nonzero()[0].tolist() == rows["shard"].tolist()
     assert (table.are_complete() == are_complete(table.layout, seen)).all()
     assert table.extent.arrived == (arrived_in(table.layout, seen) if table.has_singles else len(rows))
     if table.outdated.generations:
-        assert not ended.of_ended_tokens(table.layout, rows, table.outdated).any()
-        facts = rows["shard"], ended.scored_shares(rows, table.planned), table.outdated.are_older(rows)
+        outdated = table.outdated.knowing(held.names.get)
+        assert not ended.of_ended_tokens(rows, outdated).any()
+        facts = rows["shard"], ended.scored_shares(rows, table.planned), outdated.are_older(rows)
         assert not ended.beaten_by_rollouts(table.layout, *facts).any()
 
 
@@ -416,10 +424,36 @@ def test_replicas_agree_and_hold_no_ended_row_after_any_reports_redos_cuts_and_r
             for job in team.replicas():
                 assert_sound(job)
         await asyncio.sleep(30)
-        checksum = team.replicas()[0].table.checksum()
+        [checksum] = checksums(team)
         for node in world.machines:
             restart(world, node)
         await until(lambda: not world.waiting())
-        assert {job.table.checksum() for job in team.replicas()} == {checksum}
+        assert checksums(team) == {checksum}
+
+    run(story)
+
+
+@pytest.mark.parametrize("was_whole", [False, True])
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_redone_workers_old_report_still_comes_last_in_each_later_job(was_whole, is_whole):
+    async def send(team, shard, worker, as_whole):
+        await (team.report([shard], worker=worker) if as_whole else team.send(pairs([shard]), worker=worker))
+
+    async def story(world):
+        team = await Team(world).submit()
+        await team.report([0], worker="liar")
+        await team.call("redo", [], ["liar"])
+        for shard in 1, 2:
+            await send(team, shard, "liar", was_whole)
+        for name in "next", "last":
+            await team.call("cancel")
+            team = await Team(world, name).submit(from_job=team.job)
+        await send(team, 1, "sound", is_whole)
+        closed = await team.call("cancel")
+        counted = await team.ask(lambda reducer: reducer.jobs.counted(closed))
+        assert [worker_of(counted.names[key]) for key in counted.array["worker"].tolist()] == [
+            "sound",
+            "liar",
+        ]
 
     run(story)

@@ -214,8 +214,8 @@ async def test_a_resumed_job_is_covered_by_what_it_took_over_and_by_its_own_draw
     await old.call("cancel")
     leader = await Leader(world).submit(from_job="old", min_coverage=1)
     for held in await leader.claim(1):
-        assert from_bitmap(held.reported, ROLLOUTS).nonzero()[0].tolist() == list(range(502))
-    await leader.write(scores(range(502, ROLLOUTS)), is_over=True)
+        assert from_bitmap(held.first_scored, ROLLOUTS).nonzero()[0].tolist() == list(range(502))
+    await leader.write([Row(502, draw=1), *scores(range(503, ROLLOUTS))], is_over=True)
     result = await leader.result()
     assert (result.closed_by, result.rollout_coverage, sum(result.redrawn.values())) == ("all_shards", 1, 1)
 

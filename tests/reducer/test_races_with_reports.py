@@ -37,8 +37,8 @@ def test_a_table_may_get_its_first_rollouts_while_it_is_thinned(monkeypatch):
         next(steps := table.thin(0, table.bars(0, [table.copy(table.tables.names)])))
         for worker in "ab":
             await team.send([(9, 3)], worker=worker)
-        assert key_of("b") in table.workers().tolist()
-        assert list(steps)[-1][1] and key_of("b") in table.workers().tolist()
+        assert table.has_heard_from({"b"})
+        assert list(steps)[-1][1] and table.has_heard_from({"b"})
 
     monkeypatch.setattr(Thinning, "tick", lambda _: None)
     monkeypatch.setattr(outranked, "MIN_ROOM", 1)

@@ -1,63 +1,59 @@
-"""A redo's effect on lost draws reaches a later job, though no host has read the jobs in between."""
+"""A job's lost draws, and a redo's effect on them, reach the jobs that resume it."""
 
-from clippool.scheduler.jobs import checkpoints
-from clippool.scheduler.jobs.attempts import Listed
+import pytest
 from msgspec.structs import replace
 
+from clippool.model.causes import Cause
 from clippool.model.censoring import ageless
-from clippool.model.note import Note, Tenure
+from clippool.model.draws import Runner
 from clippool.model.provenance import LostDraw
-from clippool.model.spec import key_of
+from tests.protocol.written import LOST, Row
 from tests.reducer.test_generations import scenario
-from tests.reducer.test_relisted_losses import Scheduler, so_far
+from tests.reducer.test_held_draws import Leader, no_other_leader  # noqa: F401
 
-SPEC = {"shards": 4, "rollouts_per_shard": 1, "task": "t:f"}
+pytestmark = pytest.mark.slow
+
+SPEC = {"shards": 4, "rollouts_per_shard": 1}
 LOSS = LostDraw(0, "preempted", 3, ("lost", ""))
+LOSER, STAND_IN = Runner("lost"), Runner("stand-in")
 
 
 async def after_a_wave(world):
-    """Worker "lost" lost shards 0 to 2. Shard 0 has a stand-in, and the others have only checkpoints."""
-    team = await Scheduler(world).submit(**SPEC)
-    assert await team.send([(0, 0)], worker="stand-in", lost=(LOSS,), dealt_to=("lost", "")) == []
-    attempt = Listed(0, 0, "lost", None, 0, 0, False, True, (LOSS,), 0, False)
-    saved = {
-        shard: (1, checkpoints.encode(checkpoints.Checkpoint(key_of(team.job), 1, *held, generation=0)))
-        for shard, held in {1: ([attempt], []), 2: ([], [LOSS])}.items()
-    }
-    note = Note(checkpoints=saved, checkpoints_version=1, tenure=Tenure(0, 1, 1))
-    await team.ask(lambda reducer: reducer.jobs.note(key_of(team.job), note))
+    """Worker "lost" lost shards 0 to 2, and shard 0 has a stand-in."""
+    team = await Leader(world).submit(**SPEC)
+    lost = [Row(at, LOST, 0, LOSER, seconds=3, cause=Cause.PREEMPTED) for at in range(3)]
+    assert not any(await team.write([*lost, Row(0, draw=1, runner=STAND_IN)]))
     return team
 
 
+async def resumed(team, **left_out):
+    await team.call("cancel")
+    return await Leader(team.world, f"{team.job}-again").submit(**SPEC, from_job=team.job, **left_out)
+
+
 async def losses_after(team, **left_out):
-    """By shard, as the host of the job after the next would find them."""
-    for more in left_out, {}:
-        await team.call("cancel")
-        team = await Scheduler(team.world, f"{team.job}-again").submit(**SPEC, from_job=team.job, **more)
-    seen = await so_far(team)
-    found = {shard: list(source.lost) for shard, source in zip(seen.shards, seen.sources, strict=True)}
-    for shard, (_, encoded) in seen.checkpoints.items():
-        one = checkpoints.decode(encoded)
-        found[shard] = [*one.losses, *(loss for each in one.attempts for loss in each.lost)]
-    return {shard: lost for shard, lost in (found | seen.voided_losses[0]).items() if lost}
+    """By shard, in the job after the next."""
+    team = await resumed(await resumed(team, **left_out))
+    listing = await team.ask(lambda reducer: reducer.rollouts.listing(team.job))
+    return {shard: list(lost) for shard, lost in listing.lost.items()}
 
 
 @scenario
-async def test_the_draws_that_a_left_out_stand_in_listed_stay_lost(world):
+async def test_the_draws_before_a_left_out_stand_in_stay_lost(world):
     lost = await losses_after(await after_a_wave(world), without_workers=["stand-in"])
     assert lost == {shard: [LOSS] for shard in range(3)}
 
 
 @scenario
-async def test_the_draws_that_a_redone_stand_in_listed_stay_lost(world):
+async def test_the_draws_before_a_redone_stand_in_stay_lost(world):
     await (team := await after_a_wave(world)).call("redo", [], ["stand-in"])
     assert await losses_after(team) == {shard: [LOSS] for shard in range(3)}
 
 
 @scenario
 async def test_a_left_out_workers_draws_lose_their_ages(world):
-    assert await (team := await after_a_wave(world)).send([(3, 0)], worker="lost", lost=()) == []
-    assert await losses_after(team, without_workers=["lost"]) == {0: [ageless(LOSS)], 2: [ageless(LOSS)]}
+    assert not any(await (team := await after_a_wave(world)).write([Row(3, runner=LOSER)]))
+    assert await losses_after(team, without_workers=["lost"]) == {at: [ageless(LOSS)] for at in range(3)}
 
 
 @scenario
@@ -65,7 +61,13 @@ async def test_a_redone_workers_draws_lose_their_ages_also_where_their_stand_in_
     team = await after_a_wave(world)
     for worker in "stand-in", "lost":
         await team.call("redo", [], [worker])
-    assert await losses_after(team) == {0: [ageless(LOSS)], 2: [ageless(LOSS)]}
+    assert await losses_after(team) == {shard: [ageless(LOSS)] for shard in range(3)}
+
+
+@scenario
+async def test_a_redo_in_the_new_job_takes_the_ages_of_the_inherited_draws(world):
+    await (team := await resumed(await after_a_wave(world))).call("redo", [], ["lost"])
+    assert await losses_after(team) == {shard: [ageless(LOSS)] for shard in range(3)}
 
 
 @scenario
@@ -74,7 +76,16 @@ async def test_left_out_shards_start_afresh(world):
 
 
 @scenario
-async def test_a_redone_shards_checkpoint_keeps_no_age(world):
+async def test_a_redone_shards_draws_keep_no_age(world):
     await (team := await after_a_wave(world)).call("redo", [1, 2], [])
     unknown = replace(LOSS, age_s=0)
     assert await losses_after(team) == {0: [LOSS], 1: [unknown], 2: [unknown]}
+
+
+@scenario
+async def test_a_redo_of_an_inherited_stand_in_leaves_the_preemption_as_it_was(world):
+    await (team := await resumed(await after_a_wave(world))).call("redo", [], ["stand-in"])
+    rows = [Row(at, draw=2, generation=1, seconds=5) for at in range(4)]
+    assert not any(await team.write(rows, generation=1, is_over=True))
+    result = await team.result()
+    assert (result.redrawn, result.unknown_draws, result.rollouts_run) == ({"preempted": 3}, 0, 4)

@@ -3,12 +3,15 @@
 import asyncio
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from clippool.model.rollouts import ReportedRollout
 from clippool.model.spec import key_of
-from clippool.protocol.reports import uris, values
+from clippool.protocol.reports import values
+from clippool.protocol.reports.drawn import texts_of
+from clippool.protocol.reports.draws.table import MIN_WASTE_BYTES
 from clippool.storage import encoding
 from tests.reducer.staging import restart, run, until
 from tests.reducer.test_generations import scenario
@@ -82,10 +85,10 @@ async def test_a_resend_adds_no_text_and_another_uri_is_no_conflict(world):
     team = await Team(world).submit(close="hold")
     await send(team, pairs())
     await asyncio.sleep(1)
-    before = [job.table.uris.size_bytes for job in team.replicas()]
+    before = [job.table.draws.heap_bytes for job in team.replicas()]
     await send(team, pairs())
     await asyncio.sleep(1)
-    assert [job.table.uris.size_bytes for job in team.replicas()] == before
+    assert [job.table.draws.heap_bytes for job in team.replicas()] == before
     receipt = await team.save(
         [*rollouts_of(team, pairs(), "other"), ReportedRollout("job", 0, 1, 0.5, uri="x")]
     )
@@ -100,25 +103,33 @@ async def test_a_worker_that_loops_with_new_uris_takes_bounded_memory(world):
     await send(team, pairs(), "rival", worker="other", attempt=2)
     for number in range(60):
         await send(team, pairs(), f"{number:0200}", attempt=3, seconds=1)
-    held = [job.table.uris.size_bytes for job in team.replicas()]
-    assert max(held) < 3 * uris.MIN_WASTE_BYTES
+    held = [job.table.draws.heap_bytes for job in team.replicas()]
+    assert max(held) < 3 * MIN_WASTE_BYTES
     await send(team, pairs([0]), "first")
     assert await listed(team) == expected("job", pairs()) | expected("job", pairs([0]), "first")
 
 
 @scenario
-async def test_a_redo_erases_the_void_uris_and_keeps_the_outranked_ones(world):
+async def test_a_redo_drops_the_void_uris_and_keeps_the_outranked_ones(world):
     team = await Team(world).submit(close="hold")
     await send(team, pairs([0]), "bad", worker="bad")
     await send(team, pairs([1]))
     await send(team, pairs([1]), "rival", worker="other", attempt=1)
     await team.call("redo", [], ["bad"])
     assert await listed(team) == expected("job", pairs([1]))
-    table = team.replicas()[0].table
-    kept = table.copy(table.tables.names, with_outranked=True)
+    kept = team.replicas()[0].table.draws.take(np.arange(40))
     both = [*expected("job", pairs([1])).values(), *expected("job", pairs([1]), "rival").values()]
-    assert uris.decoded(kept.uris, *uris.spans_of(kept.array, kept.uris)) == both
-    assert len(table.uris) == len(kept.uris)  # the void ones are gone
+    assert sorted(texts_of(kept, np.arange(len(kept.array)), "uri")) == sorted(both)
+
+
+@scenario
+async def test_the_memory_of_void_uris_is_freed(world):
+    team = await Team(world).submit(close="hold")
+    for generation in range(40):
+        await send(team, pairs(), f"{generation:0200}", generation=generation)
+        await team.call("redo", list(range(9)), [])
+    assert max(job.table.draws.heap_bytes for job in team.replicas()) < 2 * MIN_WASTE_BYTES
+    assert await listed(team) == expected("job", pairs([9]), f"{0:0200}")
 
 
 def test_a_from_job_with_more_rollouts_has_the_counted_and_the_late_uris(slice_bytes):
@@ -159,4 +170,5 @@ async def test_a_results_digest_covers_its_uris(world):
     await team.result()
     stored = await team.ask(lambda reducer: reducer.jobs.stored(reducer.state.closed(key_of("job"))))
     assert stored.digest() == (await team.call("find")).digest
-    assert replace(stored, uris=stored.uris.replace(b"s3", b"gs", 1)).digest() != stored.digest()
+    other = replace(stored.draws, text=stored.draws.text.replace(b"s3", b"gs", 1))
+    assert replace(stored, draws=other).digest() != stored.digest()

@@ -184,10 +184,18 @@ class SinglesOracle(Oracle):
                 continue
             lacking, cells = Counter(), [Layout.of(story.spec).cell(*place) for place in story.owed_places()]
             for job in jobs:
-                seen = job.table.seen().tolist() if job and job.entry else []
+                seen = job.table.seen_or_drawn().tolist() if job and job.entry else []
                 lacking.update(cell for cell in cells if cell >= len(seen) or not seen[cell])
             quorum = self._world.map.placement_of(story.key).quorum
             require(max(lacking.values(), default=0) < quorum, "lost saved rollout", story, lacking)
+
+
+async def all_pages(story, reducer):
+    listed, start = [], 0
+    while start is not None:
+        page = await reducer.rollouts.page(story.id, start)
+        listed, start = listed + page.rollouts, page.next
+    return listed
 
 
 def check_listed(story, counted, asked_at):
@@ -297,15 +305,15 @@ class SinglesTeams(Teams):
             )
 
     async def _list(self, story):
-        def check(_, page, asked_at):
-            check_listed(story, page.rollouts, asked_at)
+        def check(_, listed, asked_at):
+            check_listed(story, listed, asked_at)
 
         allowed = [Expired] if story.may_lose_counted else []
-        await self._ask(story, lambda reducer: reducer.rollouts.page(story.id), check, allowed=allowed)
+        await self._ask(story, partial(all_pages, story), check, allowed=allowed)
 
     async def counted(self, story, name=None):
         async def read(reducer):
-            return (await reducer.rollouts.page(story.id)).rollouts, await reducer.jobs.counted(story.closed)
+            return await all_pages(story, reducer), await reducer.jobs.counted(story.closed)
 
         def check(_, found, asked_at):
             if not story.is_forfeit:

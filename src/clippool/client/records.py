@@ -7,7 +7,9 @@ begins as `wire.rollouts.packed_outcome`. Both begin with the job's key, shard, 
 
 import struct
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import repeat
+from operator import itemgetter
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -27,10 +29,11 @@ _PLAIN = packed(1)
 _IDS_BYTES = 16  # job, shard and attempt lead both layouts
 _METRIC_BYTES, _SCORE_BYTES = 24, 8
 _HEAD_BYTES = _PLAIN.size - _METRIC_BYTES
-_MIN_PROVENANCE_BYTES = 256
+_MIN_PROVENANCE_BYTES, _MIN_ROLLOUT_PROVENANCE_BYTES = 256, 64
 _END = b"\1"  # of a provenance, before the zeros that pad it
 
-_decode_provenance = msgspec.msgpack.Decoder(Provenance).decode
+_decode_provenances = msgspec.msgpack.Decoder(list[Provenance]).decode
+_LONG_ARRAY = struct.Struct(">BI")  # in MessagePack: 0xDD, and the number of its items
 
 
 class Source(NamedTuple):
@@ -59,6 +62,21 @@ def padded(provenance: Provenance) -> bytes:
     return encoded.ljust(max(1 << (len(encoded) - 1).bit_length(), _MIN_PROVENANCE_BYTES), b"\0")
 
 
+def with_uris(records: bytes, source: Source, uris: list[str]) -> tuple[bytes, Source]:
+    """Single rollouts' records that have no provenance, each with its uri. All are padded to the longest."""
+    start = msgspec.msgpack.encode(Provenance(source.worker, uri="?")).removesuffix(b"\xa1?")
+    ends = list(map(bytes.__add__, map(msgspec.msgpack.Encoder().encode, uris), repeat(_END)))
+    size = max(1 << (len(start) + max(map(len, ends)) - 1).bit_length(), _MIN_ROLLOUT_PROVENANCE_BYTES)
+    pack = struct.Struct(f"{source.record_bytes}s{len(start)}s{size - len(start)}s").pack
+    joined = b"".join(map(pack, _parts(records, f"{source.record_bytes}s"), repeat(start), ends))
+    return joined, source._replace(provenance_bytes=size)
+
+
+def _parts(records: bytes, layout: str) -> Iterator[bytes]:
+    """Of each record, the one field that this `struct` layout does not skip."""
+    return map(itemgetter(0), struct.iter_unpack(layout, records))
+
+
 def with_provenance(records: bytes, source: Source, provenance: Provenance | None) -> tuple[bytes, Source]:
     """Records that have none, each with this provenance."""
     if provenance is None:
@@ -71,12 +89,17 @@ def with_provenance(records: bytes, source: Source, provenance: Provenance | Non
 def without_provenance(records: bytes, source: Source) -> bytes:
     if not source.provenance_bytes:
         return records
-    return b"".join([record[: -source.provenance_bytes] for record in each_record(records, source)])
+    return b"".join(
+        _parts(records, f"{source.record_bytes - source.provenance_bytes}s{source.provenance_bytes}x")
+    )
 
 
 def provenances_in(records: bytes, source: Source) -> list[Provenance]:
-    padded = (record[-source.provenance_bytes :] for record in each_record(records, source))
-    return [_decode_provenance(one.rpartition(_END)[0]) for one in padded]
+    tails = _parts(records, f"{source.record_bytes - source.provenance_bytes}x{source.provenance_bytes}s")
+    encoded = map(itemgetter(0), map(bytes.rpartition, tails, repeat(_END)))
+    return _decode_provenances(
+        _LONG_ARRAY.pack(0xDD, len(records) // source.record_bytes) + b"".join(encoded)
+    )
 
 
 def message_of(records: bytes, source: Source) -> Records:

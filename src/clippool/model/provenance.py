@@ -97,6 +97,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, cach
     dealt_to: tuple[str, str] | None = None
     uris: tuple[str, ...] = ()  # of a whole report: the `uri` of each rollout of `scores`
     untold: tuple[int, ...] = ()  # of folded single rollouts: those that `lost` does not speak for
+    is_outdated: bool = False  # it came last in a `from_job`'s earlier job, after its worker's redo
 
 
 # What a stored report's `worker` key stands for. A plain name is a worker's, and "" is an anonymous one.
@@ -176,9 +177,11 @@ def stamped(source: Source, token: str) -> Source:
         return _with_token(source, token) if token else source
     source = without_losers(source)
     is_true = source.token == token and not (
-        source.teams or source.ran_by or source.dealt_to or source.untold
+        source.teams or source.ran_by or source.dealt_to or source.untold or source.is_outdated
     )
-    return source if is_true else replace(source, token=token, teams=(), ran_by=b"", dealt_to=None, untold=())
+    if is_true:
+        return source
+    return replace(source, token=token, teams=(), ran_by=b"", dealt_to=None, untold=(), is_outdated=False)
 
 
 @lru_cache(maxsize=16_384)

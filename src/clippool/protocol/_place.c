@@ -15,7 +15,6 @@
 #define SCORED -0x1p64 /* these three as in `model.rollouts` */
 #define UNSCORED -0x1p65
 #define AVERAGED -0x1p66
-#define MAY_BE_SHORT (1u << 31) /* as in `tables` */
 
 /* Packed, since a frame may start at any address. Each is followed by its doubles, for each metric. */
 typedef struct __attribute__((packed)) {
@@ -35,7 +34,7 @@ typedef struct {
     struct { double low, high; } range[];
 } Gate;
 
-enum { KEYS, GATES, CELLS, SEEN, FLOORS, FILLED, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, TEAMS, BUFFERS };
+enum { KEYS, GATES, CELLS, SEEN, FLOORS, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, TEAMS, BUFFERS };
 
 /* Binary searches side by side, since each step of one waits for the step before. */
 static void find(const uint64_t *keys, Py_ssize_t size, const uint64_t *wanted, Py_ssize_t *found, Py_ssize_t count) {
@@ -70,13 +69,6 @@ static int is_rollout(const Row *row, int metrics, int is_stored) {
     return fits;
 }
 
-static int lacks_a_score(const Row *row, int metrics) {
-    for (int at = 0; at < metrics; at++)
-        if (row->values[at].n == UNSCORED)
-            return 1;
-    return 0;
-}
-
 /* A whole report's rollouts, or -1 if one of them lacks a score. */
 static double scored_by_all(const Row *row, int metrics) {
     for (int at = 1; at < metrics; at++)
@@ -85,13 +77,9 @@ static double scored_by_all(const Row *row, int metrics) {
     return row->unscored ? -1 : row->values[0].n;
 }
 
-/* A single rollout's scores were checked against its job's spec when it was packed. */
 static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
     int fits = gate->key == row->job && row->generation <= gate->generation && (gate->kind | spare) == kind &&
-               gate->open_from <= version;
-    if (row->shard >= gate->shards)
-        return fits && row->shard < gate->cells && is_rollout(row, metrics, 0);
-    fits = fits && is_well_formed(row, metrics, 0);
+               gate->open_from <= version && row->shard < gate->shards && is_well_formed(row, metrics, 0);
     int scored = 0;
     for (int at = 0; fits && at < metrics; at++) {
         double estimate = row->values[at].estimate;
@@ -108,14 +96,9 @@ static int is_allowed(const Gate *gate, const Py_buffer *teams, Py_ssize_t at) {
     return !team || !gate->owner || team == gate->owner;
 }
 
-/* As `duplicates.differ`. Only a single rollout's scores can conflict. */
+/* As `duplicates.differ`. */
 static int differs(const Row *row, const Row *held, int metrics) {
-    if (row->values[0].n >= 0)
-        return row->unscored != held->unscored || memcmp(row + 1, held + 1, 24 * metrics);
-    for (int at = 0; at < metrics; at++)
-        if (row->values[at].estimate != held->values[at].estimate || row->values[at].n != held->values[at].n)
-            return 1;
-    return 0;
+    return row->unscored != held->unscored || memcmp(row + 1, held + 1, 24 * metrics);
 }
 
 /* A plain repeat, which came after the report that it repeats. Merging it would leave the cell as it is. */
@@ -140,8 +123,8 @@ static PyObject *place(PyObject *module, PyObject *args) {
     double now;
     int metrics;
     /* No nested tuples: CPython sizes its list of buffers to release by the top-level arguments alone. */
-    if (!PyArg_ParseTuple(args, "iy*y*w*w*y*w*w*w*w*y*y*y*KLLLLd", &metrics, b + KEYS, b + GATES, b + CELLS,
-                          b + SEEN, b + FLOORS, b + FILLED, b + COUNT, b + EDITS, b + CHANGED_AT, b + ROWS,
+    if (!PyArg_ParseTuple(args, "iy*y*w*w*y*w*w*w*y*y*y*KLLLLd", &metrics, b + KEYS, b + GATES, b + CELLS,
+                          b + SEEN, b + FLOORS, b + COUNT, b + EDITS, b + CHANGED_AT, b + ROWS,
                           b + WORKERS, b + TEAMS, &stamp, &kind, &spare, &version, &edit, &now))
         return NULL;
     Py_ssize_t row_size = sizeof(Row) + 24 * metrics, gate_size = sizeof(Gate) + 16 * metrics;
@@ -190,13 +173,6 @@ static PyObject *place(PyObject *module, PyObject *args) {
             ((int64_t *)b[EDITS].buf)[gate->handle] = edit;
             ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
             char *cell = cells + where * (row_size + 8);
-            if (row->shard >= gate->shards) {
-                uint32_t shard = (row->shard - gate->shards) / gate->per_shard;
-                if (shard < gate->shards) { /* or else the row only has lost draws */
-                    uint32_t *filled = (uint32_t *)b[FILLED].buf + gate->base + shard;
-                    *filled = (*filled + !seen[where]) | (lacks_a_score(row, metrics) ? MAY_BE_SHORT : 0);
-                }
-            }
             if (seen[where]) {
                 int is_own = !memcmp(cell, (char *)b[WORKERS].buf + (start + at) * 8, 8);
                 if (is_own && repeats(row, stamp, (const Row *)cell, metrics))

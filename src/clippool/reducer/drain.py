@@ -53,7 +53,7 @@ class Drainer:
             is_same = self._replica.state.jobs.get(job.key) is job and job.ending is ending
             if not is_same or ending.ended_at is None or job.is_sealed or not job.table.has_quick_snapshot:
                 return False
-            return job.table.count - before <= TRICKLE_SHARE * job.table.cells
+            return job.table.row_count - before <= TRICKLE_SHARE * job.table.cells
 
         await asyncio.sleep(GRACE_S)
         if may_hasten() and self._can_afford() and await self._all_confirm(job) and may_hasten():

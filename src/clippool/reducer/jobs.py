@@ -61,6 +61,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.joining import Joiner
 from clippool.protocol.reports.late_failures import apart
@@ -402,6 +403,8 @@ class Jobs:
             entry = replace(entry, unvouched=sorted(taken.workers.intersection(old.result.unvouched_workers)))
         if old and old.result and old.result.task_versions:
             entry = replace(entry, versions=sorted(task_code))
+        if taken.has_outdated:
+            entry = replace(entry, has_outdated=True)
         if taken.shards != count:
             entry = replace(entry, arrived=taken.shards)
         return Proposal(entry, taken.reports, list(taken.packed))
@@ -434,11 +437,12 @@ class Jobs:
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
         await self._confirm_not_deleted(old)
-        counted, (late, failed_late) = await self.stored(old), await self._with_failures(old)
+        stored, (late, failed_late) = await self.stored(old), await self._with_failures(old)
         self.check_not_deleted(old)  # or its late reports may have been erased meanwhile
         known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
+            counted = replace(with_sent_packed(Layout.of(old.spec), stored), stamps=b"")
             on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
@@ -454,7 +458,7 @@ class Jobs:
             taken = taken._replace(failed=failed.packed if taken.failed is None else taken.failed)
             return spec, taken, task_code_of(old, taken.workers)
 
-        return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(counted))
+        return *await self._offload(take), self._state.doubts.in_job(old.summary.owner, sources_in(stored))
 
     async def _offer(
         self, key: int, proposal: Proposal, presence: Presence, is_first: bool

@@ -1,6 +1,5 @@
 """Reads an open job from a quorum. Its reports come a slice at a time, so other jobs are not held up."""
 
-import io
 from functools import partial
 
 import numpy as np
@@ -8,11 +7,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.draws import Draws
-from clippool.model.draws import merged as merged_draws
 from clippool.model.note import Note
 from clippool.model.provenance import Source
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.messages import Detail, JobState, ReadJob
+from clippool.protocol.reports.draws.sent import merged_draws
 from clippool.protocol.reports.reruns import Failed, failed_before
 from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.tables import merged
@@ -46,7 +45,7 @@ async def look(
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
         with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
             names, stamps, page = dict[int, Source](), list[bytes](), first
-            draws, uris = list[Draws](), io.BytesIO()
+            draws = list[Draws]()
             while page[0].step == first[0].step:  # after a redo, it starts again
                 end = min(len(seen), *(one.next or len(seen) for one in page))
                 part = _merged_before(page, end, seen, first[0].redos)
@@ -54,7 +53,6 @@ async def look(
                 names |= part.names
                 stamps.append(part.stamps)
                 draws.append(part.draws)
-                uris.write(part.uris)
                 if end == len(seen):
                     rows.truncate()
                     whole = Reports(
@@ -63,7 +61,6 @@ async def look(
                         part.metrics,
                         b"".join(stamps),
                         merged_draws(*draws),
-                        uris.getvalue(),
                     )
                     return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
                 more = await ask("more_short" if detail == "progress" else "more", end)

@@ -8,10 +8,13 @@ from numpy.typing import NDArray
 
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.report import Refusal
+from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows, report_dtype
+from clippool.model.spec import Spec
 from clippool.protocol.ingest.ended_tokens import take_uris
 from clippool.protocol.ingest.intake import as_kept, names_in
 from clippool.protocol.messages import Append
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.uris import in_sources
 from clippool.protocol.reports.values import CONFLICTING, Closed, Reports, row_dtype
 from clippool.reducer.ingest import Ingest
@@ -25,9 +28,9 @@ from clippool.storage.index import Keys, row_hashes
 REST_RATIO, MAX_REST_S = 9, 5.0  # after a read, so that a looping worker keeps the replicas little busy
 
 
-def _hashes(*sets: Reports) -> Keys:
+def _hashes(spec: Spec, *sets: Reports) -> Keys:
     found = [np.zeros(0, np.uint64)]
-    for rows in (one.array.copy() for one in sets if one.rows):
+    for rows in (with_sent_packed(Layout.of(spec), one).array.copy() for one in sets if not one.is_empty):
         rows["attempt"] &= CONFLICTING - 1
         found.append(row_hashes(rows))
     return np.sort(np.concatenate(found))
@@ -90,6 +93,8 @@ class PastLimits:
                 except ClippoolError:  # they have expired, or the job is deleted
                     continue
             spec = closed.spec
-            return spec.metric_names if spec.metrics else (), await self._offload(partial(_hashes, *sets))
+            return spec.metric_names if spec.metrics else (), await self._offload(
+                partial(_hashes, spec, *sets)
+            )
         finally:
             self._rest_until = self._now() + min(REST_RATIO * (self._now() - began), MAX_REST_S)

@@ -6,7 +6,6 @@ from clippool.model import limits
 from clippool.model.censoring import Redos
 from clippool.model.spec import Spec
 from clippool.protocol.job.redo_history import after_redos
-from clippool.protocol.reports.drawn_cells import as_resumed
 from clippool.protocol.reports.values import Closed, Reports
 
 SINCE_ALL = limits.MAX_GENERATION + 1  # as the generation of a redo
@@ -22,5 +21,4 @@ class Resumed:
         )
 
     def rows(self, reports: Reports) -> Reports:
-        reports = as_resumed(self._old.spec, reports, set(self._spec.without_workers or ()))
         return after_redos(reports, self._redos) if self._old.spec.task else reports

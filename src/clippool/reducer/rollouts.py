@@ -9,7 +9,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import lru_cache, partial
-from itertools import accumulate
+from itertools import accumulate, compress, repeat
+from operator import attrgetter, is_not
 from typing import NamedTuple
 
 import numpy as np
@@ -52,6 +53,7 @@ from clippool.wire.rollouts import outcome_layout
 from clippool.wire.stream import Records
 
 MIN_COLUMN_ROLLOUTS = 32  # fewer are quicker to pack one by one
+ROLLOUTS_AT_ONCE = 5_000  # that are packed by columns in one turn of the loop
 MAX_PACKERS = 30_000
 MAX_PAGE_DRAWS = 100_000  # lost ones, past which a page ends early
 PLANNED_FORMAT = 13  # an earlier release would take an empty pending list for a rollout's own
@@ -143,17 +145,17 @@ class Rollouts:
             if not isinstance(target, _Target) or target.metrics != message.metrics:
                 return None
             packers[key_of(job_id)] = target.packer
-        told = [Provenance(by)] * len(outcomes) if isinstance(by := message.worker, str) else by
-        for start in range(0, len(outcomes), MAX_JOBS):
+        step = MAX_JOBS if len(packers) > MAX_JOBS else ROLLOUTS_AT_ONCE
+        for start in range(0, len(outcomes), step):
             if start:
                 await asyncio.sleep(0)
-            own = slice(start, start + MAX_JOBS)
-            if not (part := _packed_at_once(outcomes[own], told[own], packers, caller)):
+            told = by if isinstance(by := message.worker, str) else by[start : start + step]
+            if not (part := _packed_at_once(outcomes[start : start + step], told, packers, caller)):
                 return None
             parts[start] = part
         saving = _Saving(self._ingest, False)
         for start, part in parts.items():
-            saving.submit(message.metrics, range(start, start + MAX_JOBS), part)
+            saving.submit(message.metrics, range(start, start + step), part)
         return await saving.receipt(len(outcomes))
 
     async def _add_targets(
@@ -307,15 +309,22 @@ def _packed(
 
 
 def _packed_at_once(
-    outcomes: Rows, told: Sequence[Provenance], packers: dict[int, Packer], caller: Caller
+    outcomes: Rows, told: str | Sequence[Provenance], packers: dict[int, Packer], caller: Caller
 ) -> _Part | None:
     """As `_packed`, or None if that might refuse any. Only one that lost a draw gets a source of its own."""
-    uris, kinds = [one.uri.encode() for one in told], [(one.worker, one.lost is not None) for one in told]
-    shared = {kind: _shared_source(kind[0], None, caller.stamp, kind[1]) for kind in set(kinds)}
-    if max(len(worker) for worker, _ in shared) > limits.MAX_WORKER_CHARS:
+    if isinstance(told, str):
+        told, uris, workers, lost = (), [], [told], []
+    else:
+        uris = list(map(str.encode, map(attrgetter("uri"), told)))
+        workers, lost = (list(map(attrgetter(field), told)) for field in ("worker", "lost"))
+    if max(map(len, names := set(workers))) > limits.MAX_WORKER_CHARS:
         return None
-    sources = list(map(shared.__getitem__, kinds))
-    for at in [at for at, one in enumerate(told) if one.lost]:
+    if len(names) == 1 and lost.count(None) == len(lost):
+        sources = [_shared_source(workers[0], None, caller.stamp, False)] * len(outcomes)
+    else:
+        are_told = map(is_not, lost, repeat(None))
+        sources = list(map(_shared_source, workers, repeat(None), repeat(caller.stamp), are_told))
+    for at in compress(range(len(lost)), lost):
         one = ReportedRollout("", 0, outcomes["rollout"].item(at), worker=told[at].worker, lost=told[at].lost)
         try:
             check_lost(one.lost or ())

@@ -49,7 +49,7 @@ class Thinning:
     async def _ask(self, job: JobReplica, start: int) -> Thinned | None:
         """Reports with provenance may take several reads to cover one slice."""
         step, at, bars = job.step, start, b""
-        end = min(start + job.table.slices()[0].stop, job.table.cells)
+        end = min(start + job.table.slices()[0].stop, job.table.shards)
         while at < end:
             if not (states := await self._read(job, at)) or job.step != step:
                 return None

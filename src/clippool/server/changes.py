@@ -18,6 +18,7 @@ from clippool.model.note import Note
 from clippool.protocol.job.comparing import from_bitmap, to_bitmap
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.tables import Table, with_draws
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
@@ -177,22 +178,25 @@ async def _change(
         {} if is_new else dict(cursor.draws),
         [one.draws for one in others if one.nonce == entry.nonce],
     )
-    while start < job.table.cells and room > 0:
+    while start < job.table.charged_cells and room > 0:
         reports = _unsent(job.table, reducer.state.names, start, slices, by_others)
         if draws := job.table.draws.count and _unsent_draws(job.table, start, drawn, drawn_by_others):
             reports = with_draws(reports if reports.rows else Reports(metrics=draws.metrics), draws)
+            reports = with_sent_packed(job.table.layout, reports)
         if not reports.is_empty:
             found.append(reports)
         start, room = start + SLICE_CELLS, room - reports.size_bytes
         await asyncio.sleep(0)
         if reducer.state.jobs.get(job.key) is not job:  # it has closed, and its table is freed
             return None
-    cursor = Cursor(job.key, entry.nonce, slices, start if start < job.table.cells else 0, drawn)
+    cursor = Cursor(job.key, entry.nonce, slices, start if start < job.table.charged_cells else 0, drawn)
     return Change(cursor, entry if is_new else None, found, job.redos[:], job.note())
 
 
 def _unsent(table: Table, names: Names, start: int, slices: Slices, by_others: list[Slices]) -> Reports:
     """The slice's new rows, or all of them if one that was sent has changed. It updates `slices`."""
+    if start >= table.shards:
+        return Reports()
     part, wanted = slice(start, start + SLICE_CELLS), table.seen()
     words, seen = table.words(wanted, part), wanted[part]
     earlier, held = [one[start] for one in (slices, *by_others) if start in one], seen.copy()
@@ -208,7 +212,8 @@ def _unsent(table: Table, names: Names, start: int, slices: Slices, by_others: l
 
 def _unsent_draws(table: Table, start: int, slices: Slices, by_others: list[Slices]) -> Draws:
     """Likewise. A rollout that may still change is sent each time, once any of its draws has ended."""
-    draws = table.draws.take(table.drawn_in(slice(start, start + SLICE_CELLS)), with_text=False)
+    numbers = table.drawn_in(slice(start, start + SLICE_CELLS))
+    draws = table.draws.take(numbers, with_text=False, is_settled=True)
     rows, first = draws.array, start - table.shards
     places, stages = rows["rollout"].astype(np.intp) - first, rows["stage"]
 
@@ -228,4 +233,4 @@ def _unsent_draws(table: Table, start: int, slices: Slices, by_others: list[Slic
     if len(rows):
         are_done = have(stages == Stage.SCORED) & ~have(stages == Stage.GRANTED)
         slices[start] = to_bitmap(are_done), hash_of(are_done)
-    return table.draws.take(first + wanted.nonzero()[0])
+    return table.draws.take(first + wanted.nonzero()[0], is_settled=True)

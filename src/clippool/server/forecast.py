@@ -6,9 +6,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.backlog import Backlog
+from clippool.model.draws import are_sent, stamps_of_sent
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
 from clippool.model.views import Outlook, duration
+from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.singles import cells_in
 from clippool.protocol.reports.values import Reports
 from clippool.stopping import looks_of, order_of
@@ -45,6 +47,13 @@ def _shares(spec: Spec, reports: Reports) -> tuple[NDArray[np.int64], Floats]:
     return shard, np.where(is_whole, 1, (cell < layout.losses_from) / per_shard)
 
 
+def _stamps(reports: Reports) -> NDArray[np.int64]:
+    """In the order of `_shares`."""
+    rows = (rows := reports.draws.array).take(drawn_of(rows).counted)
+    whole = np.frombuffer(reports.stamps or bytes(8 * len(reports.array)), np.uint64)
+    return np.append(whole, stamps_of_sent(rows) * are_sent(rows)).view(np.int64)
+
+
 def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, share: Floats) -> Floats:
     """By group, from reports in the order of their coming. Each is charged the pause before it."""
 
@@ -58,7 +67,7 @@ def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, s
 
 
 class _Pace:
-    """From the times at which a job's reports came. Draws have none, nor do reports that were taken over."""
+    """From the times at which a job's reports came. A leader's draws and inherited reports have none."""
 
     def __init__(self, spec: Spec, reports: Reports, now: Moment) -> None:
         (shard, share), group = _shares(spec, reports), spec.group_index()
@@ -66,8 +75,8 @@ class _Pace:
         self.seconds: Floats | None = None  # that each shard will still take
         self.stalled_s = 0.0
         self.work = float(self.to_do.sum())  # that is left, in shards like the latest
-        stamps = np.frombuffer(reports.stamps, np.int64)
-        if not len(timed := np.flatnonzero((stamps > 0) & (share[: len(stamps)] > 0))):
+        stamps = _stamps(reports)
+        if not len(timed := np.flatnonzero((stamps > 0) & (share > 0))):
             return
         timed = timed[stamps[timed].argsort()]
         came_s = np.clip(now.age_s - (now.wall_ns - stamps[timed]) / 1e9, 0, now.age_s)

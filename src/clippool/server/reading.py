@@ -147,7 +147,8 @@ class JobReader:
         if isinstance(answer, Closed) or isinstance(found, Closed):
             return Wanted(done=True)
         reports, now = reports_in(answer), self._clock.now()
-        count, quiet_s = len(reports.array), _quiet_s(answer, reports, self._clock.wall_ns())
+        count = len(reports.array) + reports.draws.count
+        quiet_s = _quiet_s(answer, reports, self._clock.wall_ns())
         cursor = Cursor(job_id, loop.start, loop.generation)
         guess_s = guess_longest_s(
             age_s := max(one.age_s for one in answer), _with_deadline(spec, answer).deadline_s

@@ -1,18 +1,21 @@
 """Packs single rollouts that come as columns. It is apart from the reporter because it loads numpy."""
 
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.client.records import Source, each_record, padded
+from clippool.client.records import Source, each_record, padded, with_uris
 from clippool.client.reporting.columns import fill, ids_in, with_ids
 from clippool.client.reporting.draws import in_seconds, rollouts_provenance
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.scores import is_score
 from clippool.wire.rollouts import ABSENT, outcome_layout
+
+MAX_WASTED_CHARS = 64
 
 
 def score_columns(scores: Any) -> dict[Any, Any]:
@@ -67,12 +70,25 @@ def pack_rollouts(
     if uris is None and lost is None:
         return {source: rows.tobytes()}
     by_size: dict[int, list[bytes]] = {}
-    told = _listed("uris", uris, len(rows)), _listed("lost", lost, len(rows)), rows["rollout"].tolist()
+    uris = _listed("uris", uris, len(rows))
+    if lost is None and _are_alike(uris):
+        with suppress(UnicodeError):
+            records, alike = with_uris(rows.tobytes(), source, uris)
+            return {alike: records}
+    told = uris, _listed("lost", lost, len(rows)), rows["rollout"].tolist()
     for record, uri, draws, rollout in zip(each_record(rows.tobytes(), source), *told, strict=True):
         provenance = rollouts_provenance(source.worker, rollout, uri, draws)
         tail = padded(provenance) if provenance else b""
         by_size.setdefault(len(tail), []).append(record + tail)
     return {source._replace(provenance_bytes=size): b"".join(some) for size, some in by_size.items()}
+
+
+def _are_alike(uris: list[Any]) -> bool:
+    """Whether all are plain text, and so near in size that padding them to the longest wastes little."""
+    if set(map(type, uris)) != {str}:
+        return False
+    sizes = set(map(len, uris))
+    return min(sizes) > 0 and max(sizes) <= min(2 * min(sizes) + MAX_WASTED_CHARS, limits.MAX_URI_CHARS)
 
 
 def _listed(name: str, column: Any, count: int) -> list[Any]:
@@ -82,6 +98,8 @@ def _listed(name: str, column: Any, count: int) -> list[Any]:
     items = [] if isinstance(column, str) or not isinstance(column, Iterable) else list(column)
     if len(items) != count:
         raise Invalid(f"{name} must be a list with one item for each of the {count:,} rollouts")
+    if set(map(type, items)) == {str}:
+        return items
     return [
         one if type(one) is str or (is_score(one) and not (isinstance(one, float) and one != one)) else None
         for one in items

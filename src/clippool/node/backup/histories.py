@@ -131,5 +131,5 @@ def standing_reports(entry: Entry, redos: list[RedoDecision], reports: Iterable[
         state.merge(Copy(key, entry, [], some, Note(), 0), 0)
     if job.table.draws.count:
         return [some for some in in_cells(entry.spec, job.table) if some.rows]
-    slices = (slice(at, at + SLICE_CELLS) for at in range(0, job.table.cells, SLICE_CELLS))
+    slices = (slice(at, at + SLICE_CELLS) for at in range(0, job.table.shards, SLICE_CELLS))
     return [some for part in slices if (some := job.table.copy(state.names, part=part)).rows]

@@ -14,9 +14,10 @@ from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.codec import to_json
+from clippool.model.draws import Sent, Stage
 from clippool.model.note import Note
 from clippool.model.provenance import LostDraw, Provenance, source_key
-from clippool.model.rollouts import AVERAGED, Layout, Packer, ReportedRollout
+from clippool.model.rollouts import Layout, Packer, ReportedRollout
 from clippool.model.spec import Spec
 from clippool.node.backup import histories
 from clippool.node.backup.open_draws import with_first_scores
@@ -25,8 +26,9 @@ from clippool.protocol.consensus.state import State
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.messages import Copy
+from clippool.protocol.reports.draws.sent import as_packed
 from clippool.protocol.reports.names import Names
-from clippool.protocol.reports.reruns import FailedShards, have_failed, with_sources
+from clippool.protocol.reports.reruns import FailedShards, have_failed
 from clippool.protocol.reports.singles import (
     Flags,
     Ints,
@@ -36,7 +38,6 @@ from clippool.protocol.reports.singles import (
     losses_of,
     shards_of_cells,
 )
-from clippool.protocol.reports.uris import tags_of
 from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_closed, pack_reports
 
@@ -126,22 +127,24 @@ def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJo
 
 def _as_first_draws(spec: Spec, reports: Reports, shards: Flags) -> Reports:
     """Have these shards' saved rollouts say that they lost nothing, so a failure marks only the rest."""
-    layout, rows = Layout.of(spec), reports.array.copy()
-    ranges, are_first = Ranges.of(layout, rows), np.zeros(len(rows), bool)
+    if not reports.draws.rows:
+        return reports
+    reports, layout = replace(reports, draws=reports.draws.whole()), Layout.of(spec)
+    packed = as_packed(layout, reports.draws, with_uris=False)
+    ranges, rows = Ranges.of(layout, packed.array), reports.draws.array.copy()
     keys, places = np.unique(ranges.scores["worker"], return_inverse=True)
-    are_untold = losses_of(spec, ranges, reports.names, keys.tolist(), places).are_untold
-    are_first[len(ranges.whole) :][: len(are_untold)] = are_untold
-    are_first &= shards[shards_of_cells(layout, rows["shard"])]
-    has_likeness = (rows["values"][:, 0, 2] != AVERAGED) & (tags_of(rows) == 0)
-    rows["values"][are_first & has_likeness, 0, 1] = 0  # it is the old source's
-    return with_sources(replace(reports, rows=rows.tobytes()), are_first, lambda one: replace(one, lost=()))
+    are_first = losses_of(spec, ranges, packed.names, keys.tolist(), places).are_untold
+    are_first &= shards[shards_of_cells(layout, ranges.scores["shard"])]
+    rows["suspect"][(rows["stage"] == int(Stage.SCORED)).nonzero()[0][are_first]] |= np.uint8(Sent.TOLD)
+    return replace(reports, draws=replace(reports.draws, rows=rows.tobytes()))
 
 
 def _lose_rollouts(job: JobReplica, names: Names, which: Flags) -> None:
     """Add a lost draw to each of these rollouts, by shard and index, that has no score."""
     table, layout = job.table, job.table.layout
     cells = layout.losses_from + np.flatnonzero(~by_rollout(layout, table.seen_or_drawn())[0] & which)
-    pending = table.copy(names, part=slice(layout.losses_from, None))
+    listed = table.draws.sent(cells - layout.losses_from, with_text=False, is_settled=True)
+    pending = as_packed(layout, listed)
     sources = np.zeros(layout.cells, np.uint64)
     sources[pending.array["shard"]] = pending.array["worker"]
     packer = Packer(0, job.spec)

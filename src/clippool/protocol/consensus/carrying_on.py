@@ -9,11 +9,11 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.errors import Invalid
 from clippool.model.provenance import Source
 from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
+from clippool.protocol.consensus.inheriting import renumbered
 from clippool.protocol.reports.fold import folded, with_own_keys
 from clippool.protocol.reports.reruns import have_failed, pack_failed
 from clippool.protocol.reports.singles import Ranges, are_complete, losses_of, seen_of, shards_of_cells
@@ -86,12 +86,5 @@ def _kept(rows: Rows, stays: NDArray[np.bool_]) -> Rows:
 
 
 def _moved(rows: Rows, before: Layout, spec: Spec, start: int) -> Rows:
-    numbers, per_shard = (rows["shard"] - before.shards) % before.rollouts, Layout.of(spec).per_shard
-    shards, rollouts = np.divmod(numbers, before.per_shard)
-    if rollouts.max(initial=0) >= per_shard:
-        raise Invalid(
-            f"from_job: job {spec.from_job} has rollouts up to number {rollouts.max()} of a shard, which a "
-            f"rollouts_per_shard of {per_shard:,} would drop"
-        )
-    rows["shard"] = start + shards * per_shard + rollouts
+    rows["shard"] = start + renumbered(spec, before, (rows["shard"] - before.shards) % before.rollouts)
     return rows

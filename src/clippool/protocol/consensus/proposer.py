@@ -399,7 +399,7 @@ class Proposer:
 
 def _weight(job: JobReplica) -> int:
     """As `costs.weight_of` its snapshot."""
-    table, drawn = job.table, min(job.table.draws.count, job.spec.shards)
+    table, drawn = job.table, costs.weight_of_draws(job.spec, job.table.draws.count)
     return costs.weight(job.spec, table.count, table.count * table.row_bytes()) + drawn
 
 

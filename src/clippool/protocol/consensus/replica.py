@@ -39,6 +39,7 @@ from clippool.protocol.messages import (
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.tables import NEVER, Table, merged, reports_of, with_draws
 from clippool.protocol.reports.uncounted import uncounted
@@ -220,7 +221,7 @@ class Replica:
         if job.entry:
             if job.table.checksum() != prepare.checksum:
                 have = agreeing(job.table, prepare.have, prepare.hints)
-                promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.cells))
+                promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.shards))
                 promise.overlap = overlap(job.table, have)
             if job.table.draws.count:
                 _add_draws(promise, job.table, prepare)
@@ -278,9 +279,12 @@ class Replica:
 
     def _keep_uncounted(self, job: JobReplica, restored: Proposal) -> None:
         """A backup's result closes this open job. What was saved to the job besides becomes late."""
-        closed, own = restored.value, job.table.copy(self.state.names)
+        closed, table = restored.value, job.table
         assert isinstance(closed, Closed)
-        if own.rows and (late := uncounted(own, closed, restored.reports, job.table.layout)).rows:
+        sent = table.draws.sent(np.arange(table.draws.rollouts), is_settled=True)
+        own = with_sent_packed(table.layout, with_draws(table.copy(self.state.names), sent))
+        counted = with_sent_packed(table.layout, restored.reports)
+        if own.rows and (late := uncounted(own, closed, counted, table.layout)).rows:
             self.keep_late(LateRows.of(job.key, closed.closed_ms, late))
 
     def on_copy(self, copy: Copy, now: float) -> None:
@@ -290,6 +294,8 @@ class Replica:
             self.out.records.append(copy)
             self.touch(job)
             if job.entry:
+                if copy.reports.draws.count:
+                    job.table.tables.draw_gates.copied_at[job.table.handle] = now
                 decisions: list[Decision] = [job.entry, *job.redos]
                 self.out.decided += [(job.key, value) for value in decisions[step:]]
 
@@ -352,7 +358,7 @@ class Replica:
             if look.detail in ("progress", "reports"):
                 state.seen = to_bitmap(table.seen_or_drawn())
                 state.note = job.note(look.shard)
-                if table.draws.count and not look.rollouts:
+                if table.draws.has_leader and not look.rollouts:
                     state.note = with_failures_so_far(state.note, table.draws, table.layout, look.shard)
                 state.job_error = job.job_errors.describe()
             if look.rollouts:
@@ -412,7 +418,7 @@ class Replica:
 
         most_bytes = READ_SLICES * values.SLICE_BYTES
         if job.table.draws.count:
-            end = min([end, *job.table.draws.cuts(first=first, slices=READ_SLICES)])
+            end = job.table.draws.fitting_end(first, end, READ_SLICES)
         while (
             job.bulk.size_bytes > most_bytes and end - first > 1 and (size := bulk_before(end)) > most_bytes
         ):

@@ -222,7 +222,7 @@ class Round:
 
         It is like this replica's own, but may have an earlier stamp, with which it would beat the rival.
         """
-        shards = self.job.table.cells
+        shards = self.job.table.shards
         have, disputed = from_bitmap(self._have, shards), np.zeros(shards, bool)
         for reports in (one.reports for one in self._promises.values() if one.reports):
             disputed[reports.array["shard"]] = True
@@ -240,8 +240,7 @@ class Round:
         """Call before the promise's reports are merged. One with none matched the `Prepare`'s checksum."""
         if self._prepared_holders and promise.reports:
             table = self.job.table
-            table.grow_to(int(promise.reports.array["shard"].max(initial=0)))
-            shared = from_bitmap(promise.overlap.shards if promise.overlap else b"", table.cells)
+            shared = from_bitmap(promise.overlap.shards if promise.overlap else b"", table.shards)
             self._holders[name] = Holders.of_peer(table, shared, promise.reports)
         elif self._prepared_holders:
             self._holders[name] = self._prepared_holders
@@ -250,7 +249,7 @@ class Round:
         job, prepare = self.job, self._prepare_again()
         if name not in self._hinted:
             self._hinted.add(name)
-            prepare.have, prepare.hints = shared, hints(job.table, from_bitmap(shared, job.table.cells))
+            prepare.have, prepare.hints = shared, hints(job.table, from_bitmap(shared, job.table.shards))
         self._out.messages.append((name, prepare))
 
     def _on_late_promise(self, sender: str, promise: Promise) -> None:

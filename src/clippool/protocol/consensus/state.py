@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.coverage import required_column
+from clippool.model.draws import DRAWS_FORMAT
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
@@ -29,10 +30,10 @@ from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.runners import Runners
+from clippool.protocol.reports.draws.sent import as_stored_before_rows
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.tables import WHOLE, Table, Tables, gate_dtype
-from clippool.protocol.reports.uris import SLOT_BYTES
 from clippool.protocol.reports.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports, Unreadable
 from clippool.record.doubts import Doubts
 
@@ -248,6 +249,9 @@ class State:
             reports, held_digest = job.table.snapshot(self.names)
             if held_digest == digest:
                 return reports
+            if job.entry.stored.format < DRAWS_FORMAT and job.table.draws.sent_count:
+                older = as_stored_before_rows(job.table.layout, reports)
+                return older if older.digest() == digest else Reports() if digest == NO_REPORTS else None
         return Reports() if digest == NO_REPORTS else None
 
     def can_decide(self, decide: Decide) -> bool:
@@ -420,11 +424,8 @@ class State:
         """Make room for a job's single rollouts, if the memory allows. A job with a task has paid for it."""
         if not (job := self.jobs.get(key)) or not job.entry:
             return
-        if is_logged:
+        if is_logged or job.spec.task or job.table.has_singles or self.may_grow(job):
             job.table.grow_to(cell)
-        elif job.spec.task or job.table.has_singles or self.may_grow(job):
-            with suppress(OSError):
-                job.table.grow_to(cell)
         self.weigh(job)
 
     def may_grow(self, job: JobReplica) -> bool:
@@ -442,8 +443,6 @@ class State:
 
     def reweigh(self, job: JobReplica) -> None:
         """Call now and then for a changed job. It is weighed once its rows or bulk grow by an eighth."""
-        if job.entry and job.table.uris.needs_weighing:
-            self.weigh(job)
         if not (job.entry and self.names.has_extras):
             return
         if job.table.count > job.weighed_count * 9 // 8 or job.bulk.is_stale(job.table.generation):
@@ -458,21 +457,25 @@ class State:
         """Count the memory that an open job takes now, if that is more than it was admitted with."""
         if entry := job.entry:
             table, cells = job.table, cells_of(entry.stored)
-            job.weighed_count = table.count + table.draws.count
+            job.weighed_count = table.row_count
             extra_bytes = table.extra_bytes()
             if extra_bytes or table.has_singles:
-                cells = max(cells, cells_in_use(job.spec, table.cells, table.count, extra_bytes))
+                cells = max(cells, cells_in_use(job.spec, table.charged_cells, table.count, extra_bytes))
             if job.bulk.is_stale(table.generation):
                 job.bulk.keep_only(table.workers(), table.generation)
             if job.bulk.size_bytes:
-                cells = max(cells, cells_in_use(job.spec, table.cells) + job.bulk.size_bytes // CELL_BYTES)
-            if table.has_singles:  # draws get an eighth to grow by, as reports do
+                cells = max(
+                    cells, cells_in_use(job.spec, table.charged_cells) + job.bulk.size_bytes // CELL_BYTES
+                )
+            if table.draws.sent_count:  # their text and their rivals get an eighth to grow by
+                table.draws.tidy()
+                cells += table.draws.heap_bytes * 9 // 8 // CELL_BYTES
+                table.draws.charge(table.draws.size_bytes + max(table.draws.heap_bytes // 8, CELL_BYTES))
+            elif table.has_singles:  # so do a leader's draws
                 reported = cells_in_use(job.spec, job.spec.shards + table.count, table.count, extra_bytes)
                 if table.draws.count:
                     cells = max(cells, reported + table.draws.size_bytes * 9 // 8 // CELL_BYTES + 1)
-                table.draws.charge((cells - reported) * CELL_BYTES)
-            table.uris.weighed_bytes = text_bytes = table.uris.size_bytes
-            cells += text_bytes and (text_bytes + SLOT_BYTES * table.count) // CELL_BYTES
+                table.draws.charge((cells - reported) * CELL_BYTES if job.spec.task else 0)
             self._charge(job, entry.owner, cells)
 
     def _charge(self, job: JobReplica, owner: str | None, cells: int) -> None:
@@ -505,11 +508,7 @@ class State:
             if self.names.bulky:
                 self.note_sources(job, copy.reports.names)
             job.table.draws.promise(copy.promised)
-            if (
-                job.table.cells > job.charged_cells
-                or job.table.draws.outgrows_charge
-                or job.table.uris.needs_weighing
-            ):
+            if job.table.charged_cells > job.charged_cells or job.table.draws.outgrows_charge:
                 self.weigh(job)
             job.table.outranked.workers.update(memoryview(copy.outranked_workers).cast("Q"))
             job.take_age(copy.age_s, now)

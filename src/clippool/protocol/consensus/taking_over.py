@@ -1,30 +1,43 @@
-"""The reports that a job takes over from its `from_job`. They are copied once, a slice at a time."""
+"""The reports and rows that a job takes over from its `from_job`. They are copied once, a slice at a time."""
 
 import hashlib
 import io
 from collections import ChainMap
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model import limits
+from clippool.model.draws import Draws
 from clippool.model.provenance import Source, workers_of
 from clippool.model.rollouts import UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_marked
+from clippool.protocol.consensus.inheriting import Inherited, in_new_numbers, inherited
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.sent import as_rows, only
 from clippool.protocol.reports.duplicates import Outdated, differ
 from clippool.protocol.reports.ended import beaten_at_a_cost, sizes_of_rows
-from clippool.protocol.reports.names import Introductions
+from clippool.protocol.reports.names import Introductions, distinct
 from clippool.protocol.reports.packing import pack_slice
-from clippool.protocol.reports.reruns import Failed, losses_listed_in
-from clippool.protocol.reports.singles import are_complete, arrived_in, seen_of, shards_of_cells
-from clippool.protocol.reports.uris import Uris
+from clippool.protocol.reports.reruns import Failed, losses_listed_in, with_sources
+from clippool.protocol.reports.singles import (
+    are_complete,
+    arrived_in,
+    by_rollout,
+    cells_in,
+    seen_of,
+    shards_of_cells,
+)
+from clippool.protocol.reports.sources import sources_in
+from clippool.protocol.reports.tables import with_draws
+from clippool.protocol.reports.uris import tags_of, uris_at
 from clippool.protocol.reports.values import NO_REPORTS, Losses, Reports
 
 
@@ -36,6 +49,7 @@ class TakenOver(NamedTuple):
     digest: bytes = NO_REPORTS
     shards: float = 0  # with a single rollout as its share of one
     workers: frozenset[str] = frozenset()
+    has_outdated: bool = False
     failed: Failed = None  # in place of the old job's failed shards, if these reports show some of those
 
 
@@ -59,21 +73,25 @@ def taken_over(
 ) -> TakenOver:
     """For each cell of the `old` job its counted row, or else its best late one, of those that `spec` allows.
 
-    `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job.
+    `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job. The `draws`
+    of `counted` are a leader's, and its sent rows are packed.
     """
-    if not (arrays := [one.array for one in (counted, late) if one.rows]):
-        return TakenOver()
-    shards = np.concatenate([array["shard"] for array in arrays])
     before = Layout.of(old := old or spec)
+    if outdated and outdated.generations and not old.task:
+        counted, late = (_with_outdated_marked(one, outdated) for one in (counted, late))
+    drawn = inherited(spec, old, counted.draws.whole(), _have_scores(before, counted))
+    if not (arrays := [one.array for one in (counted, late) if one.rows]):
+        return _of_rows(spec, old, Reports(metrics=drawn.draws.metrics, draws=drawn.draws))
+    shards = np.concatenate([array["shard"] for array in arrays])
     allowed = np.concatenate(
         [_are_allowed(spec, before, one) for one in (counted, late) if one.rows]
     ).nonzero()[0]
     first, last, dtype = arrays[0], arrays[-1], arrays[0].dtype
     late_from = len(shards) - len(late.array)
-    if has_singles := bool(shards.max() >= before.shards):
+    if has_singles := bool(shards.max() >= before.shards or drawn.draws.rows):
         attempts = np.concatenate([array["attempt"] for array in arrays])
         are_scored = np.concatenate([(array["values"][:, :, 2] != UNSCORED).any(axis=1) for array in arrays])
-        allowed = _without_spent(old, shards, attempts, are_scored, allowed, late_from)
+        allowed = _without_spent(old, shards, attempts, are_scored, allowed, late_from, drawn)
     best_first = allowed
     if late.rows and outdated and outdated.generations:
         are_older = np.concatenate(
@@ -100,30 +118,69 @@ def taken_over(
 
     slices = map(rows_from, range(0, len(places), step))
     adds_rollouts = spec.top_ups > old.top_ups
-    if not len(places) or not (has_singles or adds_rollouts):
+    if not (has_singles or (adds_rollouts and len(places))):
         return _gathered(slices, known, metrics, len(places), len(places) > step)
     chosen = Reports(b"".join([rows.tobytes() for rows in slices]), dict(known), metrics)
     unmarked = None
     if adds_rollouts and failed and not spec.task:
         chosen, unmarked = with_reruns_marked(old, chosen, failed)
-    moved, layout = in_new_cells(spec, old, chosen, adds_rollouts=adds_rollouts), Layout.of(spec)
-    rows, step = moved.array, replace(moved, uris=counted.uris).rows_in(values.SLICE_BYTES)
-    arrived = arrived_in(layout, seen_of(layout, rows["shard"])) if layout.per_shard else len(rows)
-    moved_slices = (rows[start : start + step] for start in range(0, len(rows), step))
-    uris_of = _moved_uris(counted, before, layout)
-    taken = _gathered(moved_slices, moved.names, metrics, arrived, len(rows) > step, uris_of)
-    return taken._replace(failed=unmarked)
+    if drawn.draws.rows:  # a late list of lost draws has those of its rollout's rows too
+        cells = shards.take(places)
+        covering = cells[(cells < before.losses_from) | (places >= late_from)]
+        are_covered = _are_covered(before, covering).take(drawn.draws.array["rollout"])
+        chosen = replace(chosen, draws=only(drawn.draws, ~are_covered))
+    return _of_rows(spec, old, chosen, counted)._replace(failed=unmarked)
 
 
-def _moved_uris(counted: Reports, before: Layout, layout: Layout) -> Callable[[Rows], bytes]:
-    """Finds the uris of counted rows that have moved to the cells of `layout`."""
-    (held := Uris(before.losses_from)).add(counted.rows, counted.array.itemsize, counted.uris)
+def _with_outdated_marked(reports: Reports, outdated: Outdated) -> Reports:
+    """The new job has no redos by which to tell them."""
+    if not reports.rows:
+        return reports
+    are_older = outdated.knowing(reports.names.get).are_older(reports.array)
+    return with_sources(reports, are_older, lambda source: replace(source, is_outdated=True))
 
-    def uris_of(rows: Rows) -> bytes:
-        shards, rollouts = np.divmod(rows["shard"].astype(np.intp) - layout.shards, layout.per_shard or 1)
-        return held.of(rows, before.shards + shards * before.per_shard + rollouts)
 
-    return uris_of
+def _have_scores(layout: Layout, reports: Reports) -> NDArray[np.bool_]:
+    """By shard."""
+    found, cells = np.zeros(layout.shards, bool), reports.array["shard"]
+    found[shards_of_cells(layout, cells[cells < layout.losses_from]) if reports.draws.rows else []] = True
+    return found
+
+
+def _are_covered(layout: Layout, cells: NDArray[np.uint32]) -> NDArray[np.bool_]:
+    """By rollout: whether one of these cells is its own or its shard's."""
+    seen = seen_of(layout, cells)
+    found: NDArray[np.bool_] = (by_rollout(layout, seen).any(axis=0) | seen[: layout.shards, None]).ravel()
+    return found
+
+
+def _of_rows(spec: Spec, old: Spec, chosen: Reports, counted: Reports | None = None) -> TakenOver:
+    """`chosen` is in the old job's cells and numbers. Its uris are among those of `counted`."""
+    if chosen.is_empty:
+        return TakenOver()
+    layout, metrics, draws = Layout.of(spec), chosen.metrics, Draws(metrics=chosen.metrics)
+    moved = in_new_cells(spec, old, chosen, adds_rollouts=spec.top_ups > old.top_ups)
+    arrived: float = len(moved.array)
+    if layout.per_shard:
+        drawn = in_new_numbers(spec, old, chosen.draws)
+        arrived = arrived_in(layout, seen_of(layout, cells_in(spec, replace(moved, draws=drawn))))
+        uris = _moved_uris(counted, Layout.of(old), layout, moved.array) if counted and counted.uris else b""
+        moved, sent = as_rows(layout, replace(moved, uris=uris))
+        columns = sent.rows + drawn.rows, sent.scores + drawn.scores, sent.text + drawn.text
+        draws = Draws(*columns, {**sent.runners, **drawn.runners}, metrics)
+    rows, step = moved.array, moved.rows_in(values.SLICE_BYTES)
+    slices = (rows[start : start + step] for start in range(0, len(rows), step))
+    is_large = len(rows) > step or Reports(draws=draws).length > values.SLICE_BYTES
+    return _gathered(slices, moved.names, metrics, arrived, is_large, draws)
+
+
+def _moved_uris(counted: Reports, before: Layout, layout: Layout, rows: Rows) -> bytes:
+    """Those of the counted rows that have moved to these, in the cells of `layout`. A late one has no tag."""
+    cells = rows["shard"][tags_of(rows) > 0]
+    shards, rollouts = np.divmod(cells.astype(np.intp) - layout.shards, layout.per_shard)
+    held = np.ascontiguousarray(counted.array["shard"])
+    places = held.searchsorted((before.shards + shards * before.per_shard + rollouts).astype(held.dtype))
+    return uris_at(counted.array, counted.uris, places)
 
 
 def _without_spent(
@@ -133,6 +190,7 @@ def _without_spent(
     are_scored: NDArray[np.bool_],
     allowed: NDArray[np.intp],
     late_from: int,
+    drawn: Inherited,
 ) -> NDArray[np.intp]:
     """The `allowed` places, less the late rows of complete shards, and the shorter lists of losses.
 
@@ -141,10 +199,21 @@ def _without_spent(
     """
     layout = Layout.of(old)
     cells, attempts, is_late = cells.take(allowed), attempts.take(allowed), allowed >= late_from
-    were_complete = are_complete(layout, seen_of(layout, cells[~is_late]))
+    seen = seen_of(layout, cells[~is_late])
+    seen[layout.shards : layout.losses_from] |= drawn.is_complete
+    were_complete = are_complete(layout, seen)
     shards, had_score = shards_of_cells(layout, cells), np.zeros(layout.shards, bool)
     had_score[shards[are_scored.take(allowed) & ~is_late & (cells < layout.losses_from)]] = True
+    had_score[drawn.is_complete.nonzero()[0] // layout.per_shard] = True
     is_spent = is_late & (were_complete & had_score)[shards] & (bool(old.task) | (cells < layout.losses_from))
+    if drawn.draws.rows:
+        numbers, is_list = (
+            (cells.astype(np.intp) - layout.shards) % layout.rollouts,
+            cells >= layout.losses_from,
+        )
+        lost = np.bincount(drawn.draws.array["rollout"], minlength=layout.rollouts).take(numbers)
+        is_known = drawn.is_complete.take(numbers) | (is_list & (limits.MAX_ATTEMPT - attempts <= lost))
+        is_spent |= is_late & (cells >= layout.shards) & is_known
     losses = ((cells >= layout.losses_from) & ~is_spent).nonzero()[0]
     losses = losses[np.lexsort((attempts[losses], cells[losses]))]
     is_spent[losses[1:][cells[losses[1:]] == cells[losses[:-1]]]] = True
@@ -158,24 +227,28 @@ def _gathered(
     metrics: int,
     shards: float,
     is_packed: bool,
-    uris_of: Callable[[Rows], bytes] = lambda rows: b"",
+    draws: Draws | None = None,
 ) -> TakenOver:
     names, digest, packed, plain = Introductions(known), hashlib.sha256(), [], io.BytesIO()
-    uris = io.BytesIO()
     for rows in slices:
         digest.update(part := rows.tobytes())
-        uris.write(text := uris_of(rows))
         named = names.for_next(rows["worker"])
         if is_packed:
-            packed.append(pack_slice(Reports(part, named, metrics, uris=text)))
+            packed.append(pack_slice(Reports(part, named, metrics)))
         else:
             plain.write(part)
-    whole = Reports(plain.getvalue(), names.given, metrics, uris=uris.getvalue())
+    whole = with_draws(Reports(plain.getvalue(), names.given, metrics), draws := draws or Draws())
     for data in whole.after_rows():
         digest.update(data)
-    reports = Reports() if is_packed else whole
-    workers = frozenset(name for source in names.given.values() for name in workers_of(source))
-    return TakenOver(reports, packed, digest.digest(), shards, workers)
+    for some in draws.slices(values.SLICE_BYTES) if is_packed else ():
+        runners = {key: some.runners[key] for key in distinct(some.array["runner"]).tolist()}
+        packed.append(pack_slice(Reports(metrics=metrics, draws=replace(some, runners=runners))))
+    sources = [*names.given.values(), *sources_in(Reports(draws=draws))]
+    workers = frozenset(name for source in sources for name in workers_of(source))
+    has_outdated = any(not isinstance(one, str) and one.is_outdated for one in sources)
+    return TakenOver(
+        Reports() if is_packed else whole, packed, digest.digest(), shards, workers, has_outdated
+    )
 
 
 def _are_allowed(spec: Spec, layout: Layout, reports: Reports) -> NDArray[np.bool_]:

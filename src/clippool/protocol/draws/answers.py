@@ -11,8 +11,7 @@ from clippool.protocol.job.comparing import to_bitmap
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Message, Nothing
 from clippool.protocol.reports import values
-from clippool.protocol.reports.draws.table import FIRST
-from clippool.protocol.reports.singles import by_rollout
+from clippool.protocol.reports.draws.table import FIRST, HAS_SCORE
 
 SAMPLED_SCORES, SAMPLED_SCORES_WITH_GOAL = 128, 32_768  # of one job
 MAX_EPOCH = 2**32 - 1
@@ -74,10 +73,8 @@ def _add_page(job: JobReplica, held: HeldDraws, first: int) -> None:
 def _add_rest(job: JobReplica, held: HeldDraws) -> None:
     """The ages come last, so that no later page has a score that outdates them."""
     table, held.note, held.ages = job.table, job.notes.total([]), job.table.draws.ages()
-    if table.count and (layout := table.layout).per_shard:
-        seen = table.seen()
-        singles = by_rollout(layout, seen)[:1].any(axis=0)
-        held.reported = to_bitmap((singles | seen[: layout.shards, None]).ravel())
+    if (table.count or table.draws.sent_count) and (per_shard := table.layout.per_shard):
+        held.reported = to_bitmap(table.seen().repeat(per_shard) | table.draws.have_sent(HAS_SCORE))
 
 
 def on_get_draws(replica: Replica, asked: GetDraws, _now: float) -> Message:

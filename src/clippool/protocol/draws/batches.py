@@ -2,21 +2,7 @@
 
 from enum import IntEnum
 
-import numpy as np
-
-HEAD = np.dtype(
-    [
-        ("key", "<u8"),
-        ("nonce", "<u8"),
-        ("epoch", "<u4"),
-        ("generation", "<u4"),
-        ("rows", "<u4"),
-        ("text_bytes", "<u4"),
-        ("ages", "<u4"),
-        ("metrics", "<u2"),
-        ("is_over", "?"),  # it awaits nothing more in this generation, so it may close
-    ]
-)
+from clippool.protocol.reports.draws.table import HEAD as HEAD
 
 
 class Outcome(IntEnum):

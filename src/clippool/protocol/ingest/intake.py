@@ -19,6 +19,7 @@ from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State, kind_of
 from clippool.protocol.ingest import memory
 from clippool.protocol.ingest.ended_tokens import refusals_in, take_uris, with_refusals, without_rows
+from clippool.protocol.ingest.rollouts import merge_rollouts
 from clippool.protocol.ingest.validation import (
     ABSTAIN,
     FEW_ROWS,
@@ -32,6 +33,7 @@ from clippool.protocol.ingest.validation import (
 from clippool.protocol.job.closed_facts import ClosedFacts
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
+from clippool.protocol.reports.drawn_cells import of_cells
 from clippool.protocol.reports.duplicates import differ
 from clippool.protocol.reports.fold import differ_from_folds
 from clippool.protocol.reports.late import LateRows
@@ -51,28 +53,17 @@ def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> 
     state.names.learn(frame.names)
     if not (tables := state.tables.get(len(frame.metrics) or 1)):
         return list(range(len(frame.workers) // 8)), []
+    # A logged row was already accepted, so a seal must not stop its replay.
+    kind, version = kind_of(frame.metrics, frame.assigned), NEVER if replaying else frame.version
     if starts_with_rollout(frame.rows):
         for key, cell in tables.too_small_for(frame.rows).items():
             state.grow(key, cell, is_logged=replaying)
-    # A logged row was already accepted, so a seal must not stop its replay.
-    version = NEVER if replaying else frame.version
-    wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
+        return merge_rollouts(state, tables, frame, kind, version, now)
+    wanted = kind, int(frame.assigned), version
     left, conflicting = tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
-    if frame.uris and len(left) < len(frame.workers) // 8:
-        _keep_uris(state, without_rows(frame, left) if left else frame, tables.dtype.itemsize)
     if state.names.bulky:
         memory.note_bulk(state, frame, left)
     return left, conflicting
-
-
-def _keep_uris(state: State, taken: Append, row_bytes: int) -> None:
-    keys, place, jobs = memoryview(taken.rows).cast("Q")[:: row_bytes // 8], (0, 0), set[JobReplica]()
-    while place[0] < len(keys):
-        jobs.add(job := state.jobs[keys[place[0]]])
-        place = job.table.uris.add(taken.rows, row_bytes, taken.uris, place)
-    for job in jobs:
-        job.table.tidy_uris()
-        state.reweigh(job)
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
@@ -191,7 +182,6 @@ def _merge_widened(
     rows = _widened(take_rows(frame, places), frame.metrics, metrics)
     workers = np.frombuffer(frame.workers, np.uint64).take(places)
     wide = replace(frame, metrics=metrics, rows=rows.tobytes(), workers=workers.tobytes(), teams=b"")
-    wide.uris = take_uris(frame, places)
     refused, differing = merge_frame(replica.state, wide, now, replaying=False)
     if refused:
         raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
@@ -230,7 +220,9 @@ def facts_to_vote_by(replica: Replica, frame: Append, key: int) -> ClosedFacts |
 def are_resends(frame: Append, repeats: Repeats, facts: ClosedFacts, counted: Reports | None) -> bool:
     """Whether each is its shard's counted report to the byte, so that `take_rivals` would change nothing."""
     metrics = facts.spec.metric_names if facts.spec.metrics else ()
-    if not counted or not counted.rows or metrics != frame.metrics or facts.is_past(frame):
+    if not counted or metrics != frame.metrics or facts.is_past(frame):
+        return False
+    if not (counted := of_cells(facts.spec, counted, repeats.rows["shard"])).rows:
         return False
     positions = _positions(counted.array["shard"], repeats.rows["shard"])
     held = np.frombuffer(counted.rows, np.uint8).reshape(-1, repeats.rows.itemsize)
@@ -256,7 +248,8 @@ def take_rivals(
     metrics = facts.spec.metric_names if facts.spec.metrics else ()
     rows = as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
     is_new, was_missing = np.ones(len(rows), bool), rows["shard"] >= facts.spec.shards
-    if counted and counted.rows:
+    is_known = bool(counted and not counted.is_empty)
+    if counted and (counted := of_cells(facts.spec, counted, rows["shard"])).rows:
         held = counted.array
         held = held.take(_positions(held["shard"], rows["shard"]), mode="clip")
         if was_missing.any():
@@ -270,7 +263,7 @@ def take_rivals(
         is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
         is_new |= (rows["shard"] != held["shard"]) | (rows["sample"] != held["sample"])
         is_new |= _differ_in_source(frame, places, rows, held)
-    elif was_missing.any():
+    elif was_missing.any() and not is_known:
         own = shards_of_cells(Layout.of(facts.spec), rows["shard"]).astype(np.uint32)
         are_partial = facts.are_partial(own) > 0
         is_new = ~are_partial | (facts.closed_ms < kept_from_ms)

@@ -33,6 +33,7 @@ HARD_LIMIT = 4 / 3  # times `most_cells`
 WATCHED_FROM = 1 / 4  # of `most_cells`. Below it, weighing jobs a few times a second is enough
 MARGIN = 1 / 8  # of the hard limit, since jobs are weighed only once they have grown by as much
 MOST_HELD_PER_BYTE = 5  # of a source's `extra_bytes`, as in `cells_in_use`
+FREE_ROWS = 3  # for each rollout. Past that, rivals count as what no spec foretells
 NO_ROOM_S = 30.0  # for how long a reducer refuses such rows before it lets the replicas judge again
 
 NO_MEMORY = "its job's replicas have no memory for it until other jobs close"
@@ -72,15 +73,16 @@ def needs_room(source: Source, *, is_rollout: bool, is_assigned: bool) -> bool:
 
 
 def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
-    """Also by a bulky rival, since a spec bounds only the lists of one report for each shard."""
+    """Also by a bulky rival or by many, since a spec bounds only one report for each shard or rollout."""
 
     def rows_from(sources: Iterable[Source]) -> Rows:
         keys = np.array(list(map(source_key, sources)), np.uint64)
         return rows[np.isin(np.frombuffer(frame.workers, np.uint64), keys)]
 
-    if not (names := list(filter(extra_bytes, frame.names))) and not frame.uris:
+    names, is_rollout = list(filter(extra_bytes, frame.names)), starts_with_rollout(frame.rows)
+    if not (names or is_rollout):
         return []
-    rows, is_rollout = _rows_of(frame), starts_with_rollout(frame.rows)
+    rows = _rows_of(frame)
     needy = rows_from(
         one for one in names if needs_room(one, is_rollout=is_rollout, is_assigned=frame.assigned)
     )
@@ -88,12 +90,17 @@ def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
     for key, shard in rows_from(filter(bulk_of, names))[["job", "shard"]].tolist():
         if (job := state.jobs.get(key)) and job.entry and shard < job.spec.shards and job.table.has(shard):
             keys.add(key)
+    for job in map(state.jobs.get, np.unique(rows["job"]).tolist()) if is_rollout else ():
+        if job and job.entry and job.table.draws.sent_count > FREE_ROWS * job.table.draws.rollouts:
+            keys.add(job.key)
     return [job for job in map(state.jobs.get, sorted(keys)) if job and job.entry]
 
 
 def _cells_to_come(job: JobReplica) -> float:
     """What its other rows will take, if they are like those so far."""
-    per_row = (job.charged_cells - cells_in_use(job.spec, job.table.cells)) / max(job.weighed_count, 1)
+    per_row = (job.charged_cells - cells_in_use(job.spec, job.table.charged_cells)) / max(
+        job.weighed_count, 1
+    )
     rows = Layout.of(job.spec).rollouts if job.table.has_singles else job.spec.shards
     return max(per_row, 0) * max(rows - job.weighed_count, 0)
 

@@ -135,6 +135,8 @@ class Judge:
             return RowVotes(Vote.RETRY, job.lacks_memory or NO_MEMORY)
         if generation < (floor := job.table.floor(shard)):
             return _void(named.id, floor)
+        if self._has_rollouts and job.takes_reports:  # it fits its gate, so the system had no memory
+            return RowVotes(Vote.RETRY, NO_MEMORY)
         return RowVotes(Vote.SAVED, "", job) if job.takes_reports else _RETRY
 
     def _is_rollout_of(self, spec: Spec, place: int) -> bool:

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from clippool.protocol.messages import Overlap
 from clippool.protocol.reports.names import Names
-from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.tables import WHOLE, Table
 from clippool.protocol.reports.values import Reports
 
@@ -29,14 +28,14 @@ def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
 
 def overlap(table: Table, have: bytes, part: slice = WHOLE) -> Overlap | None:
     """A checksum in place of the part's reports whose shards are in the bitmap `have`."""
-    shared = np.zeros(table.cells, bool)
-    shared[part] = table.seen()[part] & from_bitmap(have, table.cells)[part]
+    shared = np.zeros(table.shards, bool)
+    shared[part] = table.seen()[part] & from_bitmap(have, table.shards)[part]
     return Overlap(to_bitmap(shared), table.checksum(shared)) if shared.any() else None
 
 
 def holds(table: Table, theirs: Overlap | None) -> bool:
     """Whether merging the reports that were left out would change nothing."""
-    return not theirs or table.checksum(from_bitmap(theirs.shards, table.cells)) == theirs.checksum
+    return not theirs or table.checksum(from_bitmap(theirs.shards, table.shards)) == theirs.checksum
 
 
 def hints(table: Table, shards: NDArray[np.bool_]) -> bytes:
@@ -50,7 +49,7 @@ def hints(table: Table, shards: NDArray[np.bool_]) -> bytes:
 
 def agreeing(table: Table, have: bytes, their_hints: bytes) -> bytes:
     """The shards of that bitmap, less the blocks whose hints differ."""
-    shards = from_bitmap(have, table.cells)
+    shards = from_bitmap(have, table.shards)
     if not their_hints or len(own := hints(table, shards)) != len(their_hints):
         return have
     listed = shards.nonzero()[0]
@@ -65,12 +64,10 @@ def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> li
 
     They include those of ours that beat one of its own.
     """
-    wanted = table.seen() & ~from_bitmap(have, table.cells)
+    wanted = table.seen() & ~from_bitmap(have, table.shards)
     if given and given.rows:
-        cells = given.array["shard"]  # of a late promise too, whose table may have grown further
-        both = np.zeros(max(table.cells, int(cells.max()) + 1), bool)
-        both[cells] = True
-        both &= padded(wanted, len(both))
+        shards, both = given.array["shard"], np.zeros(table.shards, bool)
+        both[shards] = wanted[shards]
         theirs = np.frombuffer(given.rows, np.uint64).reshape(len(given.array), -1)
-        wanted[both[: table.cells]] = (table.words(both) != theirs[both[cells]]).any(axis=1)
+        wanted[both] = (table.words(both) != theirs[both[shards]]).any(axis=1)
     return [table.copy(names, wanted, part) for part in table.slices_to_copy() if wanted[part].any()]

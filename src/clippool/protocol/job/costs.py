@@ -36,10 +36,14 @@ def weight(spec: Spec, reports: int, size_bytes: int) -> int:
 
 
 def weight_of(spec: Spec, reports: Reports) -> int:
-    """With its draws, which `pooling_s` prices by the shards that they fill."""
-    drawn = min(reports.draws.count, spec.shards)
+    """With its draws."""
     cells_bytes = replace(reports, draws=Draws()).size_bytes
-    return weight(spec, len(reports.array), cells_bytes) + drawn
+    return weight(spec, len(reports.array), cells_bytes) + weight_of_draws(spec, reports.draws.count)
+
+
+def weight_of_draws(spec: Spec, rows: int) -> int:
+    """`pooling_s` prices a leader's by the shards that they fill."""
+    return min(rows, spec.shards) if spec.task else weight(spec, rows, 0)
 
 
 def pooling_s(spec: Spec, reports: int) -> float:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
-from clippool.model.draws import Draws, Runner, Stage
+from clippool.model.draws import DrawRows, Draws, Runner, Stage, are_sent
 from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
 from clippool.model.rollouts import Layout
@@ -18,6 +18,16 @@ from clippool.protocol.reports.draws.table import DrawTable
 
 MAX_SHOWN_FAILURES = 1_000  # while a job runs, since each read finds them anew
 _OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
+
+
+def _are_own(rows: DrawRows) -> NDArray[np.bool_]:
+    """Whether one of this job's leaders made each."""
+    found: NDArray[np.bool_] = (rows["epoch"] > 0) & ~are_sent(rows)
+    return found
+
+
+def has_own_draws(draws: Draws) -> bool:
+    return bool(_are_own(draws.array).any())
 
 
 def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[Runner]) -> Note:
@@ -32,7 +42,7 @@ def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[
         for runner in filter(attrgetter("version"), runners):
             task_code[runner.version].append(runner.name)
     rows = draws.array
-    stage = np.ascontiguousarray(rows["stage"])
+    stage = rows["stage"] * _are_own(rows)
     ran = np.count_nonzero(stage >= int(Stage.LOST))
     ran -= np.count_nonzero(stage[np.isnan(rows["seconds"])] == int(Stage.SCORED))
     ran += np.count_nonzero(rows["seconds"][stage == int(Stage.GRANTED)])
@@ -57,7 +67,7 @@ def with_failures_so_far(note: Note, table: DrawTable, layout: Layout, shard: in
 def _failed_places(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> Ints:
     rows = draws.array
     at: Ints = ((rows["stage"] == int(Stage.LOST)) & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
-    at = at[are_lacking[rows["rollout"][at] // per_shard]]
+    at = at[are_lacking[rows["rollout"][at] // per_shard] & (rows["epoch"][at] > 0)]
     if not len(at):
         return np.zeros(0, np.intp)
     has_score = (rows["stage"] == int(Stage.SCORED)) & ~np.isnan(draws.score_matrix).all(axis=1)

@@ -29,7 +29,7 @@ from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports.bulk import Bulk
 from clippool.protocol.reports.draws.listed import as_draws, by_rollout
-from clippool.protocol.reports.duplicates import Outdated
+from clippool.protocol.reports.duplicates import INHERITED, Outdated
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.outranked import THINNING_FORMAT
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
@@ -116,6 +116,10 @@ class JobReplica:
             self.notes.add(
                 Note(task_code=entry.task_code, failed=entry.failed, unvouched_workers=entry.unvouched)
             )
+        if entry.has_outdated:
+            table.spare_among = None if self.spec.stop else partial(_spare_among, self.spec)
+            table.outdate(Outdated(INHERITED), Outdated(INHERITED))
+            table.drop_ended(())
         self._next_step()
         self.start_map(now)
 
@@ -136,11 +140,13 @@ class JobReplica:
         if self.looks and redos:
             self.looks.on_unsealed()
         if self.table.generation > before:
-            self.table.outdate(Outdated.by(redos, before + 1))
+            self.table.outdate(
+                Outdated.by(redos, before + 1), Outdated.by(redos, before + 1, only_ending=True)
+            )
             if any(one.keeps_coverage for one in redos):
                 self.table.spare_among = partial(_spare_among, self.spec)
             if workers := [name for one in redos if one.ends for name in one.without]:
-                self.table.drop_ended(workers, Outdated.by(redos, before + 1, only_ending=True))
+                self.table.drop_ended(workers)
             self.notes.drop_redos(self.redos)
             self.notes.failures.drop(lambda shards: self._are_failures_void(shards, before))
             self.job_errors.clear()
@@ -244,7 +250,7 @@ class JobReplica:
     @property
     def awaits_leader(self) -> bool:
         """Its own count of its draws never closes it, since its leader may want more. A goal can."""
-        return bool(self.table.draws.count) and self.ending.ended_at is None
+        return self.table.draws.has_leader and self.ending.ended_at is None
 
     def _are_failures_void(self, shards: NDArray[np.uint32], generation: int) -> NDArray[np.bool_]:
         """Those of that generation. After any redo, a scheduler retries every shard."""
@@ -309,7 +315,7 @@ class JobReplica:
         register = replace(self.register) if whole else None
         if not self.entry:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
-        wanted = ~from_bitmap(but, self.table.cells) if but else None
+        wanted = ~from_bitmap(but, self.table.shards) if but else None
         reports = self.table.copy(names, wanted, part, with_outranked=with_outranked)
         if (draws := self.table.draws).count:
             reports = with_draws(reports, draws.take(self.table.drawn_in(part, their_sums)))
@@ -340,7 +346,7 @@ class JobReplica:
 
         Replicas need not agree on them, since the result stores the proposer's.
         """
-        rows = self.table.count + self.table.draws.count
+        rows = self.table.row_count
         as_of = (self.step,) if self.is_sealed else (self._doubts.edition, int(8 * math.log1p(rows)))
         if as_of != self._doubted_as_of and self.entry:
             self._doubted_as_of = as_of

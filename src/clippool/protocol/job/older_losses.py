@@ -21,9 +21,11 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.redo_history import history_of
 from clippool.protocol.messages import Copy
 from clippool.protocol.reports.draws.listed import as_draws, by_rollout
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.reruns import as_forgotten, have_failed
 from clippool.protocol.reports.singles import Ranges
+from clippool.protocol.reports.tables import with_draws
 from clippool.protocol.reports.values import CONFLICTING, Closed, Losses, Reports
 
 
@@ -34,14 +36,17 @@ def keep_latest(held: Checkpoints, more: Checkpoints) -> None:
 
 def copy_of_losses(job: JobReplica, noted: Checkpoints, names: Names) -> Copy | None:
     """For an open job that no leader of this release has read. `noted` is what its notes had."""
-    if not ((entry := job.entry) and entry.spec.task) or job.table.draws.count or job.table.draws.promised:
+    if not ((entry := job.entry) and entry.spec.task):
+        return None
+    if (draws := job.table.draws).count > draws.sent_count or draws.promised:
         return None
     keep_latest(noted, entry.checkpoints)
     redos, generation = history_of(job.table.layout, job.redos), job.table.generation
     voided = redos.outlasting_all([entry.losses, *(one.losses for one in job.redos if one.request)])
     if not (noted or voided or job.notes.failed.packed):
         return None
-    checkpoints, stored = _decoded(noted), job.table.copy(names)
+    stored = with_draws(job.table.copy(names), draws.shown(np.arange(draws.rollouts), with_text=False))
+    checkpoints, stored = _decoded(noted), with_sent_packed(job.table.layout, stored)
     rows, unknown = _read(
         entry.spec, entry.stored.format, job.key, stored, checkpoints, redos, voided, generation
     )

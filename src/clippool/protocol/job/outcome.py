@@ -22,13 +22,14 @@ from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
-from clippool.protocol.job.drawn_notes import failures_in, with_draws
+from clippool.protocol.job.drawn_notes import failures_in, has_own_draws, with_draws
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
 from clippool.protocol.job.redo_history import history_of
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.drawn import STILL_RUNNING
+from clippool.protocol.reports.draws.sent import has_sent
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
@@ -163,7 +164,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, stored = sealed.entry, sealed.note, sealed.reports.for_folding()
     folds = Folds(entry.spec, stored)
     reports, partial, failures = folds.figures, folds.partial, []
-    if stored.draws.rows:
+    if is_led := bool(entry.spec.task) and has_own_draws(stored.draws):
         are_lacking = np.ones(entry.spec.shards, bool)
         are_lacking[reports.array["shard"]], are_lacking[list(partial)] = False, True
         failures = failures_in(stored.draws, entry.spec.most_rollouts or 1, are_lacking)
@@ -179,7 +180,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     if status == "incomplete" and sealed.cause != "deadline" and not sealed.is_covered:
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = pooled or _without_figures(entry.spec, reports)
-    has_versions = note.task_code and (stored.draws.rows or entry.versions)  # 0.15's fingerprints are none
+    has_versions = note.task_code and (is_led or entry.versions)  # 0.15's fingerprints are none
     result = replace(
         result,
         failures=list(map(untimed, note.failures)),
@@ -215,7 +216,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")
-    if entry.spec.task and stored.rows and sealed.redos:
+    if entry.spec.task and (stored.rows or has_sent(stored.draws)) and sealed.redos:
         return replace(closed, redos=Redos(history_of(Layout.of(entry.spec), sealed.redos).workers))
     return closed
 

@@ -10,6 +10,8 @@ So is one whose void whole report had only been kept beside a rerun, which stays
 Which draws a redo voids follows from its shards and workers. See `draws.voiding`.
 """
 
+from collections import ChainMap
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +19,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.censoring import afresh
-from clippool.model.draws import Draws
+from clippool.model.draws import Draws, Runner, Stage, are_sent
 from clippool.model.provenance import workers_of
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
@@ -25,13 +27,14 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.verdicts import OWN_REDO, Rulings
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
+from clippool.protocol.reports.draws.sent import of_leaders
 from clippool.protocol.reports.draws.voiding import after_redos
 from clippool.protocol.reports.ended import COVERAGE_FORMAT, ENDED_FORMAT
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import losses_listed_in
 from clippool.protocol.reports.singles import arrived_in, by_rollout, padded, shards_of_cells
-from clippool.protocol.reports.tables import Table
+from clippool.protocol.reports.tables import Table, source_of, with_draws
 from clippool.protocol.reports.values import CONFLICTING, Losses, RedoDecision, Reports
 
 # A decision takes redos until their work reaches this. Work is in shards passed over.
@@ -39,14 +42,14 @@ MAX_BATCH_WORK, REDO_WORK, RANGE_WORK, DRAW_WORK = 50_000_000, 50_000, 500, 50
 
 
 class Holders(NamedTuple):
-    """By cell: whether a replica has a report, and whose."""
+    """By shard: whether a replica has a report, and whose."""
 
     has: NDArray[np.bool_]
     worker: NDArray[np.uint64]
 
     @classmethod
     def of(cls, table: Table) -> "Holders":
-        has, worker = table.seen(), np.zeros(table.cells, np.uint64)
+        has, worker = table.seen(), np.zeros(table.shards, np.uint64)
         worker[has] = table.column("worker")
         return cls(has, worker)
 
@@ -65,13 +68,17 @@ def decide_redos(
 
     The job's table has every report of the replicas that promised. A redone worker's saved report may have
     lost its cell to another's. Unless that other is on a whole quorum, the worker's could still come to
-    count. So such winners go with the proposal, and whoever accepts it keeps them.
+    count. So such winners go with the proposal, and whoever accepts it keeps them. Of sent rows, each winner
+    goes that has such a rival.
     """
     is_held = job.spec.close == "hold"
-    left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count, layout = None, job.table.count, job.table.layout
+    left, worker, runners = _holders_by_cell(job.table)  # `left` loses each redo's cells
+    sources = ChainMap({key: source_of(one) for key, one in runners.items()}, names.by_key)
     has_singles, kept = job.table.has_singles, job.table.kept_for_coverage()
     decisions, work, draws = list[RedoDecision](), 0, job.table.draws.bare()
+    sent, draws = draws.array.compress(are_sent(draws.array)), of_leaders(draws)
+    are_disputed = np.zeros(len(sent), bool)
     for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
         request = rulings.in_force(asked, job.entry.owner if job.entry else None)
         named = shards_of(request)
@@ -79,17 +86,17 @@ def decide_redos(
         void, losses = np.zeros(end - first, bool), Losses()
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
-            keys = names.keys_of(request.workers)
+            theirs = [key for key, one in draws.runners.items() if one.is_among(set(request.workers))]
+            keys = np.append(names.keys_of(request.workers), np.array(theirs, np.uint64))
             void = left & np.isin(worker, keys)
+            are_disputed |= np.isin(sent["runner"], keys)
             if job.spec.task:
                 cells = void[: layout.losses_from].nonzero()[0]
                 without = {
                     *request.workers,
                     *(name for one in (*job.redos, *decisions) for name in one.without),
                 }
-                losses = losses_listed_in(
-                    shards_of_cells(layout, cells), worker[cells], names.by_key, without
-                )
+                losses = losses_listed_in(shards_of_cells(layout, cells), worker[cells], sources, without)
         beside_reruns = kept[void[kept]] if request.workers else kept[:0]
         void[beside_reruns] = False
         paint(void, named, True, first)
@@ -103,7 +110,7 @@ def decide_redos(
         if job.spec.task and not (request.workers or request.request.startswith(OWN_REDO)):
             cells = first + (void & left[first:end])[: layout.losses_from].nonzero()[0]
             is_restart = len(cells) == np.count_nonzero(left[: layout.losses_from])
-            listed = losses_listed_in(shards_of_cells(layout, cells), worker[cells], names.by_key, ())
+            listed = losses_listed_in(shards_of_cells(layout, cells), worker[cells], sources, ())
             losses = {at: own for at, one in listed.items() if (own := afresh(one, is_restart=is_restart))}
         left[first:end] &= ~void
         count -= len(lost)
@@ -112,7 +119,7 @@ def decide_redos(
             RedoDecision(
                 request.request,
                 ranges,
-                sorted({name for key in distinct(lost).tolist() for name in workers_of(names.by_key[key])}),
+                sorted({name for key in distinct(lost).tolist() for name in workers_of(sources[key])}),
                 without=request.workers,
                 kept=arrived_in(layout, left) if has_singles else count,
                 packed=packed,
@@ -130,7 +137,7 @@ def decide_redos(
             decisions[-1] = _with_draws(layout, draws, [*job.redos, *decisions], left)
         work += (
             REDO_WORK
-            + DRAW_WORK * len(draws.array)
+            + DRAW_WORK * job.table.draws.count
             + end
             - first
             + RANGE_WORK * (shards.range_count + rollouts.range_count + len(request.workers) + len(losses))
@@ -138,9 +145,22 @@ def decide_redos(
         if work >= MAX_BATCH_WORK:
             break
     decision = replace(decisions[0], then=decisions[1:])
-    if is_unsure is None or not (carried := is_unsure & left).any():
+    if is_unsure is None:
         return Proposal(decision)
-    return Proposal(decision, job.table.copy(names, carried))
+    numbers = distinct(sent["rollout"][are_disputed])
+    winners = job.table.draws.sent(numbers[left[layout.shards + numbers]], is_settled=True)
+    carried = with_draws(job.table.copy(names, is_unsure & left[: layout.shards]), winners)
+    return Proposal(decision) if carried.is_empty else Proposal(decision, carried)
+
+
+def _holders_by_cell(table: Table) -> tuple[NDArray[np.bool_], NDArray[np.uint64], Mapping[int, Runner]]:
+    """As `Holders`, with the runner of each rollout's best sent row, and with those runners."""
+    (has, worker), layout = (padded(column, table.cells) for column in Holders.of(table)), table.layout
+    numbers = np.arange(layout.rollouts if table.draws.sent_count else 0)
+    rows = (sent := table.draws.sent(numbers, with_text=False, is_settled=True)).array
+    cells = rows["rollout"] + np.where(rows["stage"] == int(Stage.SCORED), layout.shards, layout.losses_from)
+    has[cells], worker[cells] = True, rows["runner"]
+    return has, worker, sent.runners
 
 
 def _with_draws(
@@ -195,9 +215,8 @@ def _unsure_winners(table: Table, worker: NDArray[np.uint64], promised: list[Hol
 
     A rival with the same scores leaves no mark, and `outranked` reports may have been dropped on its account.
     """
-    seen, is_unsure, had_rival = table.seen(), np.zeros(table.cells, bool), np.zeros(table.cells, bool)
+    seen, (is_unsure, had_rival) = table.seen(), np.zeros((2, table.shards), bool)
     had_rival[seen] = table.outranked.asks_quorum or table.column("attempt") >= CONFLICTING
-    for theirs in promised:
-        has, their_worker = (padded(column, table.cells) for column in theirs)
-        is_unsure |= np.where(has, their_worker != worker, had_rival)
+    for has, their_worker in promised:
+        is_unsure |= np.where(has, their_worker != worker[: table.shards], had_rival)
     return is_unsure & seen

@@ -1,12 +1,13 @@
-"""A job's draws as the cells of single rollouts, for whatever shows them one by one or takes them over."""
+"""A job's draws as the cells of single rollouts, for whatever shows or compares them one by one."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from itertools import repeat
 from typing import Any
 
 import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.causes import SUSPICIONS, Cause
@@ -17,7 +18,15 @@ from clippool.model.rows import Rows
 from clippool.model.spans import Ints
 from clippool.model.spec import Spec
 from clippool.protocol.reports.crews import cut
-from clippool.protocol.reports.drawn import AT_CLOSE, RESUMED, STILL_RUNNING, LostRows, drawn_of, texts_of
+from clippool.protocol.reports.drawn import (
+    AT_CLOSE,
+    STILL_RUNNING,
+    LostRows,
+    drawn_of,
+    draws_between,
+    texts_of,
+)
+from clippool.protocol.reports.draws.sent import only, with_sent_packed
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Ranges, shards_of_cells
 from clippool.protocol.reports.uris import SIZE_MASK, TAG_BIT
@@ -29,7 +38,8 @@ _CAUSES: list[Any] = [cause.name.lower() for cause in Cause]
 
 
 def as_cells(spec: Spec, reports: Reports, open_as: Cause = AT_CLOSE, *, with_uris: bool = False) -> Reports:
-    """The same rollouts with no draws. A rollout that has a cell already, from a `from_job`, keeps it."""
+    """The same rollouts with no draws. A rollout's sent row counts in place of a leader's."""
+    reports = with_sent_packed(Layout.of(spec), reports, with_uris=with_uris)
     if not (draws := reports.draws).rows:
         return reports
     layout, (counted, lost) = Layout.of(spec), drawn_of(draws.array, open_as)
@@ -59,27 +69,15 @@ def as_cells(spec: Spec, reports: Reports, open_as: Cause = AT_CLOSE, *, with_ur
     return Reports(cells.tobytes(), names, draws.metrics, uris=reports.uris)
 
 
-def as_resumed(old: Spec, reports: Reports, without: Container[str]) -> Reports:
-    """The cells that a `from_job` may take over. The rollouts that must run again keep their lost draws.
-
-    Those are a left-out worker's, those that were given up, and those of a shard with no score at all.
-    """
-    if not len(rows := (draws := reports.draws).array):
+def of_cells(spec: Spec, reports: Reports, cells: NDArray[np.uint32]) -> Reports:
+    """Its rows, with the sent rows of these cells' shards among them as packed rollouts."""
+    if not reports.draws.count:
         return reports
-    layout, counted = Layout.of(old), drawn_of(rows).counted
-    own, is_unscored = rows.take(counted), np.isnan(draws.score_matrix.take(counted, axis=0)).all(axis=1)
-    left_out = np.array([key for key, one in draws.runners.items() if one.name in without], np.uint64)
-    is_out = np.isin(own["runner"], left_out) | (is_unscored & np.isnan(own["seconds"]))
-    shards, has_score = own["rollout"] // layout.per_shard, np.zeros(layout.shards, bool)
-    has_score[shards[~is_unscored]] = True
-    has_score[
-        shards_of_cells(layout, reports.array["shard"][reports.array["shard"] < layout.losses_from])
-    ] = True
-    if len(counted := counted[is_out | ~has_score[shards]]):
-        cut_at = np.full(layout.rollouts, len(rows))
-        cut_at[rows["rollout"][counted]] = counted
-        draws = draws.take((np.arange(len(rows)) < cut_at.take(rows["rollout"])).nonzero()[0])
-    return as_cells(old, replace(reports, draws=draws), RESUMED, with_uris=True)
+    layout = Layout.of(spec)
+    shards = distinct(shards_of_cells(layout, cells))
+    draws = draws_between(reports.draws, shards[0] * layout.per_shard, (shards[-1] + 1) * layout.per_shard)
+    draws = only(draws, np.isin(draws.array["rollout"] // layout.per_shard, shards))
+    return with_sent_packed(layout, replace(reports, draws=draws))
 
 
 def for_listing(spec: Spec, draws: Draws) -> tuple[Rows, dict[int, Source], Lists, Ints]:
@@ -146,7 +144,7 @@ def _add_sources(
 
 
 def source_of(runner: Runner) -> Provenance:
-    return Provenance(runner.name, token=runner.token, lost=(), teams=(runner.team,))
+    return runner.source or Provenance(runner.name, token=runner.token, lost=(), teams=(runner.team,))
 
 
 def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:

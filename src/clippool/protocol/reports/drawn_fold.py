@@ -23,8 +23,10 @@ from clippool.pooling.provenances import LOST, NOBODY, Provenances, Ragged
 from clippool.protocol.reports.drawn import LostRows, drawn_of
 from clippool.protocol.reports.fold import summaries
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.reruns import Failed, have_failed
+from clippool.protocol.reports.sent_losses import SentLosses
 from clippool.protocol.reports.singles import Flags
-from clippool.protocol.reports.values import row_dtype
+from clippool.protocol.reports.values import CONFLICTING, row_dtype
 from clippool.record.ran import Ran
 
 
@@ -61,7 +63,10 @@ class Fleet:
 
 
 class DrawnFold:
-    """A report for each shard that has a score. Its matrices are by report and rollout."""
+    """A report for each shard that has a score. Its matrices are by report and rollout.
+
+    A job with a task must have only a leader's rows, and any other only those that `are_plain`.
+    """
 
     def __init__(self, spec: Spec, draws: Draws, open_as: Cause, only_complete: bool = False) -> None:
         self._spec, self._size, rows = spec, spec.most_rollouts or 1, draws.array
@@ -84,6 +89,8 @@ class DrawnFold:
         self._shards, sizes = counts.nonzero()[0], sizes[counts]
         self._report = counts.cumsum() * counts - 1  # by shard
         starts = sizes.cumsum() - sizes
+        self._sent = None if spec.task else SentLosses(spec, draws, counted, self._shards, sizes)
+        self._listed_sizes = self._sent.sizes if self._sent and not spec.planned_rollouts else None
 
         def spread(values: NDArray[Any], blank: float) -> NDArray[Any]:
             shape = len(sizes), self._size, *values.shape[1:]
@@ -122,7 +129,9 @@ class DrawnFold:
         for column in range(metrics):
             rows["values"][:, column] = summaries(self._scores[:, :, column])
         first = spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0
-        rows["shard"], rows["unscored"] = self._shards, self._size - rows["values"][:, first, 2]
+        sizes = self._sent.sizes if self._sent else self._size
+        rows["shard"], rows["unscored"] = self._shards, sizes - rows["values"][:, first, 2]
+        rows["attempt"][self._sent.are_conflicting if self._sent else []] = CONFLICTING
         return rows
 
     def runners(self) -> list[Runner]:
@@ -140,7 +149,9 @@ class DrawnFold:
         fleet, owner = self._fleet, self._owner
         tokens, teams = [one.token for one in fleet.runners], [one.team for one in fleet.runners]
         of_rollout = _ragged(
-            np.where(self._helpers == NOBODY, owner[:, None], self._helpers), self._is_shared
+            np.where(self._helpers == NOBODY, owner[:, None], self._helpers),
+            self._is_shared,
+            self._listed_sizes,
         )
         return Ran(fleet.names, fleet.name_keys, tokens, teams, owner, of_rollout, self.provenances(None))
 
@@ -150,22 +161,29 @@ class DrawnFold:
         is_used[self._helpers] = True
         return distinct(np.append(self._fleet.name_keys[is_used[:-1]], self.rows["worker"])).tobytes()
 
-    def provenances(self, has_failed: Flags | None) -> Provenances | None:
-        """The reports of the shards that have failed, unseen by these draws, are reruns."""
-        lost = self._listed(self._lost)
+    def provenances(self, failed: Failed) -> Provenances | None:
+        """`failed` is the job's `reruns.failed_before`."""
+        lost, is_listed = self._sent.listed(failed) if self._sent else self._with_reruns(failed)
         is_timed = (
             ~np.isnan(self._seconds).all(axis=1) if np.isnan(self._seconds).any() else self._shards >= 0
         )
-        is_listed = is_timed | self._is_shared | (lost.sizes > 0)
-        if has_failed is not None and (is_rerun := has_failed.take(self._shards)).any():
+        if not ((is_timed | self._is_shared).any() or len(lost.values)):
+            return None
+        sizes = self._listed_sizes
+        helpers = _ragged(self._helpers, self._is_shared, sizes)
+        scores = _ragged(self._scores, is_listed | is_timed | self._is_shared, sizes)
+        columns = scores, _ragged(self._seconds, is_timed, sizes), helpers, helpers, lost
+        return Provenances(self._fleet.names, self._fleet.name_keys, *columns)
+
+    def _with_reruns(self, failed: Failed) -> tuple[Ragged, Flags]:
+        """As `SentLosses.listed`. A shard that has failed, unseen by these draws, is a rerun."""
+        is_listed = (lost := self._listed(self._lost)).sizes > 0
+        if failed and not self._spec.seeded:
+            is_rerun = have_failed(failed, self._spec.shards).take(self._shards)
             retried = np.array((EVERY_ROLLOUT, 0, NOBODY, Cause.RETRIED, False, 0), LOST)
             firsts = (lost.sizes.cumsum() - lost.sizes)[is_rerun]
             lost = Ragged(lost.sizes + is_rerun, np.insert(lost.values, firsts, retried))
-        if not (is_listed.any() or len(lost.values)):
-            return None
-        helpers = _ragged(self._helpers, self._is_shared)
-        columns = _ragged(self._scores, is_listed), _ragged(self._seconds, is_timed), helpers, helpers, lost
-        return Provenances(self._fleet.names, self._fleet.name_keys, *columns)
+        return lost, is_listed
 
     def _listed(self, lost: LostRows) -> Ragged:
         found, (shards, rollouts) = np.zeros(len(lost.place), LOST), np.divmod(lost.rollout, self._size)
@@ -174,6 +192,10 @@ class DrawnFold:
         return Ragged(np.bincount(self._report.take(shards), minlength=len(self._shards)), found)
 
 
-def _ragged(matrix: NDArray[Any], are_given: Flags) -> Ragged:
+def _ragged(matrix: NDArray[Any], are_given: Flags, sizes: Ints | None = None) -> Ragged:
+    """With only so many of each report's rollouts, if it has `sizes`."""
+    if sizes is not None:
+        are_own = np.arange(matrix.shape[1]) < (sizes * are_given)[:, None]
+        return Ragged(sizes * are_given * math.prod(matrix.shape[2:]), matrix[are_own].ravel())
     given = matrix if are_given.all() else matrix[are_given]
     return Ragged(are_given * math.prod(matrix.shape[1:]), given.ravel())

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model import limits
 from clippool.model.provenance import Provenance, Source, source_key, workers_of
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import are_rollouts
@@ -13,12 +14,16 @@ from clippool.protocol.reports.values import CONFLICTING, RedoDecision
 
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
+# As `Outdated.generations`, for a job whose only such reports are inherited. The key stands for no name.
+INHERITED = {2**64 - 1: 0}
+
 
 class Outdated(NamedTuple):
     """A job's redone workers, each with the generation that its redo began. Older reports come last.
 
     A redo voids a worker's reports that count. But a replica that was away may hold others, whose attempts or
     stamps would win against the reruns. A report is a worker's if that worker ran any of its rollouts.
+    One that a `from_job` has inherited as such says so in its source.
     """
 
     generations: dict[int, int]  # by the key of the worker's name
@@ -40,9 +45,11 @@ class Outdated(NamedTuple):
         """`generations`, with an entry also for each provenance among these that has a redone worker."""
         found, of_worker = dict(self.generations), self.generations.get
         for key in distinct(keys).tolist():
-            if isinstance(source := self.source_of(key), Provenance) and (
-                generation := max(of_worker(source_key(name), 0) for name in workers_of(source))
-            ):
+            if not isinstance(source := self.source_of(key), Provenance):
+                continue
+            if source.is_outdated:
+                found[key] = limits.MAX_GENERATION + 1
+            elif generation := max(of_worker(source_key(name), 0) for name in workers_of(source)):
                 found[key] = generation
         return found
 

@@ -37,11 +37,10 @@ def why_token_ended(source: Source | None, redone: dict[int, int]) -> str:
     return why_ended(source.token.partition("/")[2], source.worker, redone)
 
 
-def of_ended_tokens(layout: Layout, rows: Rows, redone: Outdated) -> Flags:
-    """Pending losses stay, as they do in the redo itself."""
+def of_ended_tokens(rows: Rows, redone: Outdated) -> Flags:
     keys = distinct(rows["worker"]).tolist()
     ended = [key for key in keys if why_token_ended(redone.source_of(key), redone.generations)]
-    found: Flags = np.isin(rows["worker"], np.array(ended, np.uint64)) & (rows["shard"] < layout.losses_from)
+    found: Flags = np.isin(rows["worker"], np.array(ended, np.uint64))
     return found
 
 

@@ -1,19 +1,20 @@
 """The rollouts that count in a job, as a team reads them and as a new scheduler needs them."""
 
 from bisect import bisect_left
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.provenance import LostDraw, Provenance, Source, token_of, worker_of
-from clippool.model.rollouts import AVERAGED, UNSCORED, CountedRollout, Layout, ReportedRollout
+from clippool.model.provenance import LostDraw, Source, token_of, worker_of
+from clippool.model.rollouts import AVERAGED, UNSCORED, CountedRollout, Layout
 from clippool.model.rows import Rows, rounded_seconds
 from clippool.model.spec import Spec
 from clippool.protocol.reports.drawn import STILL_RUNNING, draws_between
 from clippool.protocol.reports.drawn_cells import as_cells, for_listing
+from clippool.protocol.reports.draws.sent import has_sent
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.singles import Flags, Ints, Ranges, losses_of, shards_of_cells
@@ -124,7 +125,7 @@ def listing_of(
     """
     layout = Layout.of(spec)
     draws = draws_between(reports.draws, first, layout.rollouts if end is None else end)
-    if draws.rows and not (reports.rows or failed):
+    if draws.rows and not (reports.rows or failed or has_sent(draws)):
         rows, runners, lost, uri_starts = for_listing(spec, draws)
         return Listing(spec, rows, runners, lost, draws.text, uri_starts)
     names = (reports := as_cells(spec, replace(reports, draws=draws), STILL_RUNNING, with_uris=True)).names
@@ -154,62 +155,3 @@ def listing_of(
         for number in listing.numbers[are_reruns].tolist():
             lost.setdefault(number, (LostDraw(number % layout.per_shard, "retried"),))
     return listing
-
-
-class SavedRollouts(Mapping[int, list[ReportedRollout]]):
-    """By shard: its single rollouts in order, and then those that are only pending. They are made on demand.
-
-    `reports` has all the rows of these shards, and no others.
-    """
-
-    def __init__(self, job_id: str, spec: Spec, reports: Reports) -> None:
-        layout, listing = Layout.of(spec), listing_of(spec, reports)
-        rows, per_shard = listing.rows, layout.per_shard or 1
-        shards, rollouts = np.divmod(listing.numbers, per_shard)
-        self._job_id, self._names = job_id, listing.names
-        self._lost: dict[int, dict[int, tuple[LostDraw, ...]]] = {}  # by shard and rollout
-        for number, lost in listing.lost.items():
-            self._lost.setdefault(number // per_shard, {})[number % per_shard] = lost
-        held = np.bincount(shards_of_cells(layout, reports.array["shard"])).nonzero()[0]
-        spans = map(slice, shards.searchsorted(held).tolist(), shards.searchsorted(held, "right").tolist())
-        self._spans = dict(zip(held.tolist(), spans, strict=True))
-        columns = rollouts, rows["attempt"] % CONFLICTING, rows["generation"], rows["worker"]
-        self._rows = np.rec.fromarrays([*columns, rounded_seconds(listing.seconds)]).view(np.ndarray)
-        self._scores, self._uris = listing.declared_scores, listing.uris
-
-    def __len__(self) -> int:
-        return len(self._spans)
-
-    def __iter__(self) -> Iterator[int]:
-        return iter(self._spans)
-
-    def __contains__(self, shard: object) -> bool:
-        return shard in self._spans
-
-    def __getitem__(self, shard: int) -> list[ReportedRollout]:
-        span, lost, saved = self._spans[shard], dict(self._lost.get(shard, ())), []
-        for (rollout, attempt, generation, key, seconds), scores, uri in zip(
-            self._rows[span].tolist(), self._scores[span].tolist(), self._uris(span), strict=True
-        ):
-            if isinstance(source := self._names[key], str):
-                source = Provenance(source)
-            saved.append(
-                ReportedRollout(
-                    self._job_id,
-                    shard,
-                    rollout,
-                    tuple([each if each == each else None for each in scores]),
-                    attempt,
-                    generation,
-                    source.worker,
-                    seconds if seconds == seconds else None,
-                    uri,
-                    lost.pop(rollout, ()),
-                    team=source.teams[0] if source.teams else None,
-                    token=source.token,
-                    dealt_to=source.dealt_to,
-                )
-            )
-        for rollout in sorted(lost):
-            saved.append(ReportedRollout(self._job_id, shard, rollout, lost=lost[rollout], is_pending=True))
-        return saved

@@ -61,12 +61,8 @@ class Outranked:
         self.asks_quorum = False  # before it drops any
         self.workers: set[int] = set()  # of all that it has ever had
 
-    def widen(self, slice_shards: int) -> None:
-        """For a table that has grown. Its slices were narrower only if it had just one."""
-        self._slice_shards, self._room = slice_shards, max(slice_shards, MIN_ROOM)
-
     def _unpacked(self, bars: bytes) -> Ranks:
-        """Bars from before the table grew let nothing go from its new cells."""
+        """A release before format 14 may have logged bars for more cells, or for fewer."""
         ranks, known = np.full((2, self._slice_shards), 2**64 - 1, np.uint64), len(bars) // 16
         ranks[:, :known] = np.frombuffer(bars, np.uint64).reshape(2, -1)[:, : self._slice_shards]
         return ranks
@@ -159,7 +155,7 @@ class Outranked:
         room = self._room * size
         first, step = 0, THINNED_BYTES // size * size
         for left in reversed(range(len(range(room, len(packed), step)) or 1)):
-            part, ranks = packed[first : first + room + step], self._unpacked(bars)  # the table may grow
+            part, ranks = packed[first : first + room + step], self._unpacked(bars)
             packed[first : first + len(part)] = kept = self._trimmed(part, held(), outdated, ranks)
             first += max(len(kept) - room, 0)
             yield len(kept) < len(part), not left

@@ -1,4 +1,4 @@
-"""How many reports each open job had a moment ago, by this replica's own monotonic clock."""
+"""How many rows each open job had a moment ago, by this replica's own monotonic clock."""
 
 from collections import deque
 
@@ -14,9 +14,9 @@ class RecentCounts:
     def __init__(self) -> None:
         self._steps = deque[tuple[float, NDArray[np.int64]]](maxlen=STEPS)  # each with its end
 
-    def before_change(self, counts: NDArray[np.int64], now: float) -> None:
+    def before_change(self, now: float, reports: NDArray[np.int64], draws: NDArray[np.int64]) -> None:
         if not self._steps or now >= self._steps[-1][0]:
-            self._steps.append((now + STEP_S, counts.copy()))
+            self._steps.append((now + STEP_S, reports + draws))
 
     def forget(self, handle: int) -> None:
         """Its job has closed, and the next to get this handle starts from nothing."""

@@ -18,9 +18,11 @@ from clippool.pooling.provenances import Provenances, column_of
 from clippool.protocol.reports.drawn import AT_CLOSE, drawn_of
 from clippool.protocol.reports.drawn_cells import as_cells, source_of
 from clippool.protocol.reports.drawn_fold import DrawnFold
+from clippool.protocol.reports.draws.sent import has_sent
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
-from clippool.protocol.reports.reruns import Failed, have_failed, with_reruns
+from clippool.protocol.reports.reruns import Failed, with_reruns
+from clippool.protocol.reports.sent_losses import are_plain
 from clippool.protocol.reports.singles import partial_shards
 from clippool.protocol.reports.values import Reports
 from clippool.record.ran import Ran
@@ -33,7 +35,7 @@ class ForPooling(NamedTuple):
 
 
 class Folds:
-    """A job's report for each shard. Draws are folded straight into columns, unless it also has cells."""
+    """A job's report for each shard. Draws are folded straight into columns, unless it has other rows too."""
 
     def __init__(
         self,
@@ -48,7 +50,7 @@ class Folds:
         self._spec, self._stored, self._drawn = spec, stored, None
         if stored.is_empty:
             self._reports = Reports(metrics=len(spec.metric_names) or 1)
-        elif not stored.rows:
+        elif not stored.rows and (not has_sent(stored.draws) if spec.task else are_plain(stored.draws)):
             self._drawn = DrawnFold(spec, stored.draws, open_as, only_complete)
             self._reports = Reports(self._drawn.rows.tobytes(), {}, stored.draws.metrics)
         else:
@@ -92,8 +94,7 @@ class Folds:
         """`failed` is the job's `reruns.failed_before`."""
         if not (drawn := self._drawn):
             return _apart(with_reruns(self._spec, self._reports, failed))
-        has_failed = have_failed(failed, self._spec.shards) if failed and not self._spec.seeded else None
-        return ForPooling(drawn.rows, drawn.name_of, drawn.provenances(has_failed))
+        return ForPooling(drawn.rows, drawn.name_of, drawn.provenances(failed))
 
 
 def for_pooling(

@@ -4,11 +4,9 @@ So a frame costs a few array operations, whatever its number of jobs. In a cell,
 attempt counts, then the one with the earliest stamp. Merging is commutative and idempotent: replicas that
 have seen the same reports hold the same bytes, unless two of a shard's reports have one attempt and stamp.
 
-At its first single rollout, a job's table grows by the other cells of its `model.rollouts.Layout`. Replicas
-merge, compare and copy those like any others, and where this package says "shard" it then means any cell.
-
-A table also has its job's draws (`draws.table`). They count toward its extent and go into its snapshot. A
-slice of its cells stands for the draws of those rollouts too, but they are merged and compared apart.
+A table also has its job's draws (`draws.table`), which hold its single rollouts. They count toward its extent
+and go into its snapshot, but are merged and compared apart. Copies and reads go through a job by the numbers
+of its `model.rollouts.Layout`, so a slice past its shards stands for the draws of those rollouts.
 """
 
 import bisect
@@ -24,19 +22,20 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
-from clippool.model.draws import Draws, Runner
-from clippool.model.draws import merged as merged_draws
+from clippool.model.draws import Draws, Runner, Sent, Stage, are_sent
 from clippool.model.provenance import Provenance, Source, extra_bytes
 from clippool.model.rollouts import SCORED, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
-from clippool.protocol.reports.columns import SMALL_PAGES_FROM_BYTES, Column
+from clippool.protocol.reports.columns import Column
 from clippool.protocol.reports.draws.gates import Gates
 from clippool.protocol.reports.draws.runners import Runners
-from clippool.protocol.reports.draws.table import DrawTable, Numbers
-from clippool.protocol.reports.duplicates import Cells, Outdated, resolve
+from clippool.protocol.reports.draws.sent import as_packed, as_rows, have_flag, merged_draws, only
+from clippool.protocol.reports.draws.sifting import Sieve
+from clippool.protocol.reports.draws.table import HAS_LIST, HAS_SCORE, DrawTable, Numbers
+from clippool.protocol.reports.duplicates import INHERITED, Cells, Outdated, resolve
 from clippool.protocol.reports.ended import (
     beaten_at_a_cost,
     beaten_by_rollouts,
@@ -50,8 +49,7 @@ from clippool.protocol.reports.outranked import Outranked, Step
 from clippool.protocol.reports.recent_counts import RecentCounts
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
-from clippool.protocol.reports.singles import by_rollout, shards_of_cells, starts_with_rollout
-from clippool.protocol.reports.uris import Uris
+from clippool.protocol.reports.singles import shards_of_cells
 from clippool.protocol.reports.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
@@ -62,7 +60,6 @@ BUSY_SWEEPS = 5
 SUMMED_SLICES = 6  # in one step of a checksum, and of the draws in a quick snapshot
 NAMED_WORKERS = 10_000  # in one step of a snapshot
 FREED_BYTES = 2**24  # in one step
-MAY_BE_SHORT = 1 << 31  # above a shard's count of single rollouts: one was offered that lacks some score
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 FIRST_WIDE_CELLS = 2**16  # for each number of metrics over one, since address space may have a limit
 
@@ -80,7 +77,7 @@ def gate_dtype(metrics: int) -> np.dtype[np.void]:
             ("headline", "<i8"),  # the column that must have a score, or -1 if any will do
             ("handle", "<i8"),
             ("owner", "<u8"),  # the key of its owner's name, or 0
-            ("cells", "<u4"),
+            ("cells", "<u4"),  # as `Table.cells`
             ("per_shard", "<u4"),  # as in its `Layout`
             ("range", "<f8", (metrics, 2)),
         ]
@@ -127,7 +124,6 @@ class Tables:
         self._large: dict[int, Table] = {}  # by key: those that have a `Shortfall`
         self._with_ended: dict[int, Table] = {}  # likewise, those that drop the rows that a redo has ended
         self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
-        self._filled = Column(np.dtype("<u4"), cells)  # in a shard's own cell: its count of single rollouts
         self._free = [(0, cells)]
         self._closed: list[tuple[int, int]] = []  # cells that are yet to be freed
         self._edit = 0
@@ -201,29 +197,12 @@ class Tables:
         self._with_ended.pop(table.key, None)
         self.to_thin.discard(table.key)
         self._spare_handles.append(handle)
-        self._vacate(table)
-
-    def _vacate(self, table: "Table") -> None:
-        start = table.base
-        self._seen.clear(start, start + table.cells)
+        start, end = table.base, table.base + table.shards
+        self._seen.clear(start, end)
         if table.generation:
-            self._floors.clear(start, start + table.cells)
-        if table.has_singles:
-            self._filled.clear(start, start + table.shards)
-        self._closed.append((start, start + table.room))
+            self._floors.clear(start, end)
+        self._closed.append((start, end))
         self.free_some()
-
-    def _move(self, table: "Table", room: int) -> None:
-        base, held = self._allocate(room), table._own(self._seen).nonzero()[0]
-        self._cells.use_small_pages(base, base + room)
-        for column in self._cells, self._seen:
-            column.array[base + held] = column.array[table.base + held]
-        for column, is_used in (self._floors, table.generation), (self._filled, table.has_singles):
-            if is_used:
-                column.array[base : base + table.cells] = table._own(column)
-        self._vacate(table)
-        table.base, table.room, self.gate(table.key)["base"] = base, room, base
-        table.outdated = table.outdated._replace(start=base, end=base + room)
 
     def too_small_for(self, rows: bytes) -> dict[int, int]:
         """By key, the last cell that these packed rollouts need, for the tables that lack it."""
@@ -277,7 +256,7 @@ class Tables:
                 continue
             cells = len(self._seen.array)
             # If one fails, `_seen` keeps the old size.
-            for column in self._cells, self._floors, self._filled, self._seen:
+            for column in self._cells, self._floors, self._seen:
                 column.grow(2 * cells)
             self._release(cells, 2 * cells)
 
@@ -299,6 +278,9 @@ class Tables:
     def gates_near(self, keys: NDArray[np.uint64]) -> NDArray[np.void]:
         """A copy of each one's gate, or of some other if it has none. There must be an open job."""
         return self._gates.take(self._keys[: len(self.keys) - 1].searchsorted(keys))
+
+    def before_change(self, now: float) -> None:
+        self.recent.before_change(now, self.count, self.draw_gates.count)
 
     def note_changes(self, handles: NDArray[np.int64], now: float) -> None:
         """Of these jobs' draws."""
@@ -324,12 +306,11 @@ class Tables:
         `wanted` is the gate's kind, the bits of that which do not matter, and the frame's map version.
         """
         self._edit += 1
-        self.recent.before_change(self.count, now)
+        self.before_change(now)
         arrays = (
             self._cells.array,
             self._seen.array,
             self._floors.array,
-            self._filled.array,
             self.count,
             self.edits,
             self.changed_at,
@@ -339,7 +320,7 @@ class Tables:
             *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
         )
         planned = max(one.planned or 0 for one in self._large.values()) if self._large else 0
-        if self._large and least_scored < planned and not starts_with_rollout(rows):
+        if self._large and least_scored < planned:
             offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
             short = offered.compress(_are_short(offered, planned))
             for key in self._large.keys() & distinct(short["worker"]).tolist():
@@ -356,7 +337,7 @@ class Tables:
         if self._with_ended:
             offered = np.frombuffer(rows, self.dtype)
             for key in self._with_ended.keys() & distinct(offered["worker"]).tolist():
-                self._with_ended[key]._drop_beaten(offered["shard"][offered["worker"] == key])
+                self._with_ended[key].drop_beaten(offered["shard"][offered["worker"] == key])
         return left, conflicting
 
     def _settle(self) -> None:
@@ -369,7 +350,7 @@ class Tables:
         outranked, places = resolve(
             cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables]
         )
-        spans = places.searchsorted([(one.base, one.base + one.cells) for one in tables]).tolist()
+        spans = places.searchsorted([(one.base, one.base + one.shards) for one in tables]).tolist()
         packed, size = outranked.tobytes(), outranked.itemsize
         for table, (start, end) in zip(tables, spans, strict=True):
             if table._shortfall:
@@ -403,7 +384,7 @@ def _doubled(array: NDArray[Any]) -> NDArray[Any]:
 
 
 class Table:
-    """One job's cells. It hands out copies, since the cells may move."""
+    """One job's cells and draws. It hands out copies, since the cells may move."""
 
     __slots__ = (
         "_beaten",
@@ -411,6 +392,7 @@ class Table:
         "_extent",
         "_packed",
         "_redone",
+        "_rollouts_redone",
         "_shortfall",
         "_snapshot",
         "_summed",
@@ -424,11 +406,9 @@ class Table:
         "outdated",
         "outranked",
         "planned",
-        "room",
         "shards",
         "spare_among",
         "tables",
-        "uris",
     )
 
     def __init__(
@@ -443,8 +423,9 @@ class Table:
     ) -> None:
         self.draws = DrawTable(layout, ranges, tables.runners, tables.draw_gates, handle)
         self.tables, self.key, self.handle, self.base, self.layout = tables, key, handle, base, layout
-        self.shards = self.cells = self.room = shards = layout.shards  # it has room for more than are in use
-        self.generation, self.planned, self.uris = 0, planned, Uris(layout.losses_from)
+        self.shards = shards = layout.shards
+        self.cells = shards  # the end of the ranges of its `Layout` that it has been let in for
+        self.generation, self.planned = 0, planned
         self.outdated = Outdated({}, tables.names.get, base, base + shards)
         self._ending = Outdated({}, tables.names.get)  # by the redos that end rows. See `ended`
         # Set by a redo that `keeps_coverage`, to `job._spare_among`.
@@ -452,7 +433,9 @@ class Table:
         self._beaten: dict[int, bytes] = {}  # by shard: the cell that has given way, while it has no other
         self.outranked = Outranked(tables.cell_dtype, min(shards, self._slice_shards))
         self._shortfall: Shortfall | None = None
-        self._redone: NDArray[np.uint32] | None = None  # the shards' floors, but for reopenings
+        # For single rollouts: the generation of the last redo of each shard, and of each rollout's scores.
+        self._redone: NDArray[np.uint32] | None = None
+        self._rollouts_redone: NDArray[np.uint32] | None = None
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
         self._extent: tuple[int, Extent] | None = None
@@ -461,31 +444,26 @@ class Table:
     def has_singles(self) -> bool:
         return self.cells > self.shards
 
-    def grow_to(self, cell: int) -> None:
-        """Add the ranges up to the one that has this cell. Raises `OSError` if there is no memory to map.
+    @property
+    def charged_cells(self) -> int:
+        """A rollout's first row takes less memory than a cell. Its other rows are charged as they come."""
+        return min(self.cells, self.layout.losses_from)
 
-        A large table gets room for all of them at once, so that its rollouts never have to be moved.
-        """
-        layout, tables, before = self.layout, self.tables, self.cells
-        if not before <= cell < layout.cells:
-            return
-        self._settle()
-        if (cells := layout.losses_from if cell < layout.losses_from else layout.cells) > self.room:
-            is_large = cells * tables.cell_dtype.itemsize >= SMALL_PAGES_FROM_BYTES
-            tables._move(self, layout.cells if is_large else cells)
-        self.cells = tables.gate(self.key)["cells"] = cells
-        self.outranked.widen(min(cells, self._slice_shards))
-        if self.generation:
-            floors = self._own(tables._floors)
-            by_shard = floors[: self.shards] if self._redone is None else self._redone
-            floors[before:].reshape(-1, self.shards, layout.per_shard)[:] = by_shard[:, None]
+    def grow_to(self, cell: int) -> None:
+        """Take single rollouts from now on, and pending lists too if this cell is for one."""
+        if self.cells <= cell < (layout := self.layout).cells:
+            cells = layout.losses_from if cell < layout.losses_from else layout.cells
+            self.cells = self.tables.gate(self.key)["cells"] = cells
+
+    def _by_shard(self, by_rollout: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        return by_rollout.reshape(self.shards, self.layout.per_shard)
 
     def _counts(self) -> NDArray[np.uint32]:
         """Of each shard's rollouts. A whole report counts as all of them."""
-        counts: NDArray[np.uint32] = self._own(self.tables._filled)[: self.shards] & (MAY_BE_SHORT - 1)
+        counts: NDArray[np.uint32] = np.zeros(self.shards, np.uint32)
         if self.draws.count:
-            counts = by_rollout(self.layout, self.seen_or_drawn())[0].sum(axis=1, dtype=np.uint32)
-        np.putmask(counts, self._own(self.tables._seen)[: self.shards], self.layout.per_shard)
+            counts = self._by_shard(self.draws.completion().is_complete).sum(axis=1, dtype=np.uint32)
+        np.putmask(counts, self._own(self.tables._seen), self.layout.per_shard)
         return counts
 
     @property
@@ -499,12 +477,12 @@ class Table:
         return self._extent[1]
 
     def count_full_singles(self) -> int:
-        """Of the shards that count by their single rollouts: those that surely have every score."""
-        filled, seen = (self._own(one)[: self.shards] for one in (self.tables._filled, self.tables._seen))
-        if self.draws.count:
-            filled = self._counts() | filled & MAY_BE_SHORT
-            filled[self.draws.completion().short // self.layout.per_shard] |= MAY_BE_SHORT
-        return int(np.count_nonzero((filled == self.layout.per_shard) & ~seen))
+        """Of the shards that count by their single rollouts: those that have every score."""
+        if not self.draws.count:
+            return 0
+        are_full = (self._counts() == self.layout.per_shard) & ~self._own(self.tables._seen)
+        are_full[self.draws.completion().short // self.layout.per_shard] = False
+        return int(np.count_nonzero(are_full))
 
     def are_complete(self) -> NDArray[np.bool_]:
         """By shard: whether it has a whole report, or all of its rollouts."""
@@ -513,6 +491,11 @@ class Table:
     @property
     def count(self) -> int:
         return self.tables.count.item(self.handle)
+
+    @property
+    def row_count(self) -> int:
+        """With its draws."""
+        return self.count + self.draws.count
 
     @property
     def changed_at(self) -> float:
@@ -535,26 +518,29 @@ class Table:
         return int(self.tables.gate(self.key)["headline"])
 
     def _own(self, column: Column) -> NDArray[Any]:
-        return column.array[self.base : self.base + self.cells]
+        return column.array[self.base : self.base + self.shards]
 
     def seen(self) -> NDArray[np.bool_]:
-        """By cell: whether it has a row."""
+        """By shard: whether it has a whole report."""
         return self._own(self.tables._seen).copy()
 
     def seen_or_drawn(self) -> NDArray[np.bool_]:
-        """Likewise, or whether its rollout's draws complete it."""
-        seen = self.seen()
+        """By cell: whether its shard has a report, its rollout is complete, or that has a pending list."""
+        seen, losses_from = np.zeros(self.cells, bool), self.layout.losses_from
+        seen[: self.shards] = self._own(self.tables._seen)
         if self.draws.count:
-            seen[self.shards : self.layout.losses_from] |= self.draws.completion().is_complete
+            seen[self.shards : losses_from] = self.draws.completion().is_complete
+        if self.cells > losses_from:
+            seen[losses_from:] = self.draws.have_sent(HAS_LIST)
         return seen
 
     def short_drawn(self, part: slice = WHOLE) -> Rows:
-        """A bare row for each cell of `part` that has none, and whose counted draw lacks some score."""
+        """A bare packed rollout for each cell of `part` whose counted draw lacks some score."""
         if not self.draws.count:
             return np.zeros(0, self.tables.dtype)
         _, numbers, scores = self.draws.completion()
         cells, span = self.shards + numbers, range(self.cells)[part]
-        wanted = (cells >= span.start) & (cells < span.stop) & ~self._own(self.tables._seen)[cells]
+        wanted = (cells >= span.start) & (cells < span.stop)
         rows = np.zeros(np.count_nonzero(wanted), self.tables.dtype)
         rows["shard"], rows["values"][:, :, 2] = (
             cells[wanted],
@@ -573,18 +559,12 @@ class Table:
         return min(self.shards + cuts[0], end or self.cells) if cuts else end
 
     def short(self, part: slice = WHOLE) -> NDArray[np.bool_]:
-        """By cell: whether it is in `part`, and its row lacks some rollout's score for some metric."""
+        """By cell: whether it is a shard of `part` whose report lacks some score."""
         self._settle()
         rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"]
         short, seen, span = np.zeros(self.cells, bool), self._own(self.tables._seen), range(self.cells)[part]
         whole = slice(span.start, min(span.stop, self.shards))
         short[whole] = _are_short(rows[whole], self.planned) & seen[whole]
-        if self.has_singles:
-            per_shard = self.layout.per_shard
-            shards = (self._own(self.tables._filled)[: self.shards] >= MAY_BE_SHORT).nonzero()[0]
-            cells = (self.shards + per_shard * shards[:, None] + np.arange(per_shard)).ravel()
-            cells = cells[(cells >= span.start) & (cells < span.stop) & seen[cells]]
-            short[cells] = (rows["values"][cells, :, 2] == UNSCORED).any(axis=1)
         return short
 
     def has_short(self) -> bool:
@@ -619,62 +599,61 @@ class Table:
 
     def has(self, shard: int) -> bool:
         """Whether that shard is complete."""
-        tables, at = self.tables, self.base + shard
-        if self.draws.count:
-            size, seen = self.layout.per_shard, self._own(tables._seen)
-            drawn = self.draws.completion().is_complete[shard * size :][:size]
-            return bool(seen[shard] or (drawn | seen[self.shards + shard * size :][:size]).all())
-        return bool(tables._seen.array.item(at)) or (
-            self.has_singles and tables._filled.array.item(at) % MAY_BE_SHORT == self.layout.per_shard
-        )
+        if self.tables._seen.array.item(self.base + shard):
+            return True
+        return bool(self.draws.count and self._by_shard(self.draws.completion().is_complete)[shard].all())
 
     def least_count_since(self, at: float) -> int:
-        """For a time in the last 0.16 s. Reports' stamps cannot tell, since other nodes' clocks made them."""
-        return min([self.count, *self.tables.recent.since(self.handle, at)])
+        """Its `row_count` at a time in the last 0.16 s. Stamps cannot tell, since other clocks made them."""
+        return min([self.row_count, *self.tables.recent.since(self.handle, at)])
 
     def count_unstamped(self) -> int:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
         return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
 
-    def outdate(self, more: Outdated) -> None:
+    @property
+    def sieve(self) -> Sieve:
+        return Sieve(self.layout, self.floors, self.outdated.generations, self._ending.generations)
+
+    def outdate(self, more: Outdated, ending: Outdated | None = None) -> None:
         """Call after a decision's redos. An outranked report takes its shard back from an outdated one."""
         self._settle()
         self.outdated.generations.update(more.generations)
+        self._ending.generations.update(ending.generations if ending else {})
+        self.sieve.sift(self.draws)
         self.outranked.drop_void(self._own(self.tables._floors))
         more = more.knowing(self.outdated.source_of)
         for cells in self.outranked.take_challengers(self._own(self.tables._cells), self.outdated, more):
             self._resolve(cells)
 
-    def drop_ended(self, workers: Iterable[str], redone: Outdated) -> None:
-        """From now on, hold none of the rows that these workers' redos end. Call after `outdate`."""
-        self._ending.generations.update(redone.generations)
+    def drop_ended(self, workers: Iterable[str]) -> None:
+        """From now on, hold none of the reports that these workers' redos end. Call after `outdate`."""
         self.tables._with_ended[self.key], keys = self, self.tables.names.keys_of(workers)
 
         def are_ended(rows: Rows) -> NDArray[np.bool_]:
-            return of_ended_tokens(self.layout, rows, self._ending)
+            return of_ended_tokens(rows, self._ending)
 
         self.outranked.take(are_ended)
         cells = self._own(self.tables._seen).nonzero()[0][np.isin(self.column("worker"), keys)]
         if len(rivals := self._empty(cells[are_ended(self._rows_at(cells))])):
             self._merge(rivals, self.changed_at)
-        self._drop_beaten(np.append(cells, np.fromiter(self._beaten, cells.dtype)))
+        self.drop_beaten(np.append(cells, np.fromiter(self._beaten, cells.dtype)))
 
     def _beaten_in(self, shards: range) -> Cells:
         """With their fields."""
         own = b"".join(cell for shard, cell in self._beaten.items() if shard in shards)
         return np.frombuffer(own, self.tables.cell_dtype)
 
-    def _drop_beaten(self, near: NDArray[np.integer]) -> None:
+    def drop_beaten(self, near: NDArray[np.integer]) -> None:
         """The outdated whole reports that would hide sound rollouts, in the shards of these cells."""
-        if not self.has_singles:
+        if not (self.has_singles and self._ending.generations and (self.count or self._beaten)):
             return
-        seen, filled = self._own(self.tables._seen), self._own(self.tables._filled)
         shards = distinct(shards_of_cells(self.layout, near))
         if self._beaten:
             self._review_beaten(shards.tolist())
-        is_strict = bool(self.spare_among)
+        is_strict, shards = bool(self.spare_among), shards[self._own(self.tables._seen)[shards]]
         least = self.layout.per_shard if is_strict else self.planned or 1
-        if not len(shards := shards[seen[shards] & (filled[shards] % MAY_BE_SHORT >= least)]):
+        if not len(shards := shards[self._by_shard(self.draws.have_sent(HAS_SCORE))[shards].sum(1) >= least]):
             return
         whole = self._rows_at(shards)
         beaten = whole["shard"][self._are_beaten(whole, is_strict)]
@@ -699,10 +678,13 @@ class Table:
 
     def _are_beaten(self, whole: Rows, is_strict: bool) -> NDArray[np.bool_]:
         layout, are_ending = self.layout, self._ending.are_older(whole)
-        firsts = self.shards + layout.per_shard * whole["shard"][are_ending, None].astype(np.int64)
-        singles = (firsts + np.arange(layout.per_shard)).ravel()
-        rows = np.concatenate([whole, self._rows_at(singles[self._own(self.tables._seen)[singles]])])
-        are_older = self.outdated.are_older(rows)
+        firsts = layout.per_shard * distinct(whole["shard"][are_ending])[:, None].astype(np.intp)
+        sent = self.draws.sent(
+            (firsts + np.arange(layout.per_shard)).ravel(), with_text=False, is_settled=True
+        )
+        sent = only(sent, sent.array["stage"] == int(Stage.SCORED))
+        rows = np.concatenate([whole, as_packed(layout, sent).array])
+        are_older = np.append(self.outdated.are_older(whole), have_flag(sent.array, Sent.OUTDATED))
         if is_strict:
             found = beaten_by_rollouts(layout, rows["shard"], scored_shares(rows, self.planned), are_older)
         else:
@@ -713,14 +695,14 @@ class Table:
         """The shards whose outdated whole reports stay beside a rerun, only in case the job needs them."""
         if not (self.spare_among and self.has_singles and self._ending.generations):
             return np.zeros(0, np.intp)
-        are_begun = self._own(self.tables._filled)[: self.shards] % MAY_BE_SHORT > 0
-        shards: NDArray[np.intp] = (self._own(self.tables._seen)[: self.shards] & are_begun).nonzero()[0]
+        are_begun = self._by_shard(self.draws.have_sent(HAS_SCORE)).any(axis=1)
+        shards: NDArray[np.intp] = (self._own(self.tables._seen) & are_begun).nonzero()[0]
         return shards[self._are_beaten(self._rows_at(shards), False)] if len(shards) else shards
 
     def _less_spare(self, reports: Reports, names: Names) -> Reports:
         if not (self.spare_among and len(kept := self.kept_for_coverage())):
             return reports
-        spare = self.spare_among(self._rows_at(kept), self.seen(), self.short_rows())
+        spare = self.spare_among(self._rows_at(kept), self.seen_or_drawn(), self.short_rows())
         rest = reports.where(~np.isin(reports.array["shard"], spare))
         return replace(rest, names=names.of(distinct(rest.array["worker"])))
 
@@ -730,14 +712,12 @@ class Table:
         return rows
 
     def _empty(self, cells: NDArray[np.integer]) -> Cells:
-        """Drop the rows of these distinct cells, which hold scores. Takes out those that they outranked."""
+        """Drop the reports of these distinct shards. Takes out those that they outranked."""
         tables, seen = self.tables, self._own(self.tables._seen)
         if len(cells):
             seen[cells] = False
-            shards = shards_of_cells(self.layout, cells[cells >= self.shards])
-            np.subtract.at(self._own(tables._filled), shards, np.uint32(1))
             if self._shortfall:
-                self._shortfall.keep_only(seen[: self.shards])
+                self._shortfall.keep_only(seen)
             tables._edit += 1
             tables.count[self.handle] -= len(cells)
             tables.edits[self.handle] = tables._edit
@@ -770,11 +750,22 @@ class Table:
         self._settle()
         yield from self.outranked.thin(start, bars, self._held, self.outdated)
 
-    def floor(self, shard: int) -> int:
-        return int(self.tables._floors.array.item(self.base + shard))
+    def floor(self, cell: int) -> int:
+        if cell < self.shards:
+            return int(self.tables._floors.array.item(self.base + cell))
+        return int(np.max(self.floors(np.array([cell], np.uint32))))
 
-    def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.uint32] | int:
-        return self._own(self.tables._floors).take(shards, mode="clip") if self.generation else 0
+    def floors(self, cells: NDArray[np.uint32]) -> NDArray[np.uint32] | int:
+        """For each, the least generation that is not void."""
+        if not self.generation:
+            return 0
+        floors: NDArray[np.uint32] = self._own(self.tables._floors).take(cells, mode="clip")
+        if self._redone is not None and len(at := (cells >= self.shards).nonzero()[0]):
+            floors[at] = self._redone.take(shards_of_cells(self.layout, cells[at]))
+            if self._rollouts_redone is not None:
+                at = at[cells[at] < self.layout.losses_from]
+                floors[at] = np.maximum(floors[at], self._rollouts_redone.take(cells[at] - self.shards))
+        return floors
 
     def column(self, name: str, part: slice = WHOLE) -> NDArray[Any]:
         """One field of its reports, in shard order."""
@@ -788,7 +779,7 @@ class Table:
         """Of its reports, outranked ones too."""
         workers = self.column("worker")
         if self.outranked or self._beaten:
-            return np.append(workers, self._set_aside(range(self.cells))["row"]["worker"])
+            return np.append(workers, self._set_aside(range(self.shards))["row"]["worker"])
         return workers
 
     def _set_aside(self, cells: range) -> Cells:
@@ -800,7 +791,7 @@ class Table:
         return (
             bool(np.isin(self.column("worker"), keys).any())
             or not self.outranked.workers.isdisjoint(keys.tolist())
-            or any(one.name in workers for one in self.draws.runners())
+            or any(one.is_among(workers) for one in self.draws.runners())
         )
 
     def sources_with(self, workers: Set[str]) -> list[Source]:
@@ -811,21 +802,27 @@ class Table:
         return [*reported, *map(source_of, self.draws.swayed_by(workers))]
 
     def merge(self, reports: Reports, now: float) -> None:
-        """Rows with no stamps were taken over from an earlier job, and come before all others."""
-        if reports.rows:
-            if self.layout.per_shard:
-                self.uris.add(reports.rows, self.tables.dtype.itemsize, reports.uris)
-            self._merge(_cells_of(reports), now)
-            self.tidy_uris()
-        if reports.draws.rows:
-            self.grow_to(self.shards)
-            if self.draws.merge(reports.draws):
-                self.tables.note_changes(np.array([self.handle]), now)
+        """Rows with no stamps were taken over from an earlier job, and come before all others.
 
-    def tidy_uris(self, *, after_redo: bool = False) -> None:
-        """Forget those of the rows that it no longer has, if they may be many."""
-        if self.uris.is_wasteful or (after_redo and self.uris):
-            self.uris.keep_only(self._rows(), self._set_aside(range(self.cells))["row"])
+        Its sources must be among the `names` already. Any packed rollouts become sent rows.
+        """
+        sets = [reports.draws]
+        if reports.rows:
+            whole, sent = as_rows(self.layout, replace(reports, names=self.tables.names.by_key))
+            sets.append(sent)
+            if whole.rows:
+                self._merge(_cells_of(whole), now)
+        for draws in sets:
+            if draws.rows:
+                self._merge_draws(self.sieve.sifted(draws) if self.generation else draws, now)
+
+    def _merge_draws(self, draws: Draws, now: float) -> None:
+        sent = (rows := draws.array)[["rollout", "stage"]][are_sent(rows)]
+        self.grow_to(self.layout.losses_from if (sent["stage"] != int(Stage.SCORED)).any() else self.shards)
+        self.tables.before_change(now)
+        if self.draws.merge(draws):
+            self.tables.note_changes(np.array([self.handle]), now)
+            self.drop_beaten(self.shards + sent["rollout"])
 
     def seal_ages(self, ages: bytes) -> None:
         """Give its snapshot these ages of open draws. Replicas differ in those, so a proposer chooses."""
@@ -837,13 +834,11 @@ class Table:
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
         tables = self.tables
         shards = (rows := cells.view(tables.cell_dtype)["row"])["shard"]
-        if self.layout.per_shard:
-            self.grow_to(int(shards.max(initial=0)))
         seen = self._own(tables._seen)
         if self.generation:
             is_valid = rows["generation"] >= self._own(tables._floors)[shards]
             if self._ending.generations:
-                is_valid &= ~of_ended_tokens(self.layout, rows, self._ending)
+                is_valid &= ~of_ended_tokens(rows, self._ending)
             cells, shards = cells[is_valid], shards[is_valid]
         is_duplicate = seen[shards]
         if (shards[1:] <= shards[:-1]).any():  # a shard may come twice
@@ -852,8 +847,6 @@ class Table:
         seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
         if self._shortfall:
             self._weigh(cells[is_new].view(tables.cell_dtype)["row"])
-        if self.has_singles:
-            self._count_singles(cells.view(tables.cell_dtype)["row"], is_new)
         duplicates = cells.compress(is_duplicate)
         if len(
             duplicates := duplicates.compress(
@@ -862,18 +855,10 @@ class Table:
         ):  # few cells differ, if any
             self._resolve(duplicates)
         tables._edit += 1
-        tables.recent.before_change(tables.count, now)
+        tables.before_change(now)
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
-        if self._ending.generations:
-            self._drop_beaten(shards)
-
-    def _count_singles(self, offered: Rows, is_new: NDArray[np.bool_]) -> None:
-        """As `place` does."""
-        shards = (offered["shard"].astype(np.int64) - self.shards) // self.layout.per_shard
-        has_scores, filled = (shards >= 0) & (shards < self.shards), self._own(self.tables._filled)
-        np.add.at(filled, shards[has_scores & is_new], np.uint32(1))
-        filled[shards[has_scores & (offered["values"][:, :, 2] == UNSCORED).any(axis=1)]] |= MAY_BE_SHORT
+        self.drop_beaten(shards)
 
     def _settle(self) -> None:
         """Call before reading or emptying a cell."""
@@ -883,50 +868,42 @@ class Table:
     def redo(
         self, shards: ShardSet, now: float, rollouts: ShardSet | None = None, reopened: ShardSet | None = None
     ) -> None:
-        """Void all the cells of `shards`, the scores of `rollouts`, and the whole reports of `reopened`."""
+        """Void all of `shards`, the scores of `rollouts`, and the whole reports of `reopened`.
+
+        Sent rows go at the `outdate` that must follow.
+        """
         tables = self.tables
         self._settle()
         if rollouts or reopened:
             self.grow_to(self.shards)
-        if reopened and self._redone is None:
-            self._redone = self._own(tables._floors)[: self.shards].copy()
-        if self._redone is not None:
-            paint(self._redone, shards, self.generation + 1)
-        if self.has_singles:
-            shards = self._cells_in(shards, rollouts or ShardSet(), reopened or ShardSet())
+        if self.layout.per_shard:
+            self._redone = _painted(self._redone, self.shards, shards, self.generation + 1)
+        if rollouts:
+            earlier, size = self._rollouts_redone, self.layout.rollouts
+            self._rollouts_redone = _painted(earlier, size, rollouts, self.generation + 1)
+        if reopened:
+            shards = ShardSet.of_edges(np.concatenate([shards.edges, reopened.edges]))
         self.outranked.before_redo(shards, self._own(tables._cells), self.outdated)
         self.generation += 1
         paint(self._own(tables._floors), shards, self.generation)
         paint(seen := self._own(tables._seen), shards, False)
         if self._shortfall:
-            self._shortfall.keep_only(seen[: self.shards])
-        if self.has_singles:
-            filled = self._own(tables._filled)[: self.shards]
-            filled &= MAY_BE_SHORT
-            filled += by_rollout(self.layout, seen)[0].sum(axis=1, dtype=np.uint32)
+            self._shortfall.keep_only(seen)
         tables._edit += 1
         tables.gate(self.key)["generation"] = self.generation
         tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
         tables.changed_at[self.handle] = now
-        self.tidy_uris(after_redo=True)
-
-    def _cells_in(self, shards: ShardSet, rollouts: ShardSet, reopened: ShardSet) -> ShardSet:
-        layout = self.layout
-        numbers = shards.edges * layout.per_shard + (0, layout.per_shard - 1)
-        ranges = (numbers + start for start in range(self.shards, self.cells, layout.rollouts))
-        edges = np.concatenate([shards.edges, reopened.edges, rollouts.edges + self.shards, *ranges])
-        return ShardSet.of_edges(edges)
 
     def _rows(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Rows:
         self._settle()
         cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]
         return np.frombuffer(
-            gather(cells, seen if wanted is None else seen & wanted[: self.cells][part]), self.tables.dtype
+            gather(cells, seen if wanted is None else seen & wanted[: self.shards][part]), self.tables.dtype
         )
 
     @property
     def _is_small(self) -> bool:
-        return self.count * self.tables.dtype.itemsize + len(self.uris) <= values.SLICE_BYTES
+        return self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
 
     def _pack(self) -> tuple[bytes, NDArray[np.uint64]]:
         """Its rows, and their distinct workers, found while they are warm. One copy serves a whole close."""
@@ -943,11 +920,11 @@ class Table:
     def slices(self) -> list[slice]:
         """Its shards, in slices of about `SLICE_BYTES`."""
         step = self._slice_shards
-        return [slice(start, start + step) for start in range(0, self.cells, step)]
+        return [slice(start, start + step) for start in range(0, self.shards, step)]
 
     def row_bytes(self) -> int:
-        """The mean size of its reports with their uris and provenance."""
-        return self.tables.dtype.itemsize + len(self.uris) // (self.count or 1) + self.extra_bytes()
+        """The mean size of its reports with their provenance."""
+        return self.tables.dtype.itemsize + self.extra_bytes()
 
     def extra_bytes(self) -> int:
         """The mean size of their provenance, from an evenly spaced sample."""
@@ -958,13 +935,15 @@ class Table:
         return sum(extra_bytes(names.by_key[key]) for key in keys.tolist()) // len(keys)
 
     def slices_to_copy(self, start: int = 0) -> list[slice]:
-        """Its shards from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
+        """Its shards and rollouts from `start` on, in slices of about `SLICE_BYTES` with their provenance."""
         step = max(values.SLICE_BYTES // self.row_bytes(), 1)
         if self.draws.count:
             cuts = (self.shards + cut for cut in self.draws.cuts(first=start - self.shards))
-            edges = sorted({*range(start, self.cells, step), *cuts, self.cells})
+            edges = sorted({min(start, self.cells), *range(start, self.shards, step), *cuts, self.cells})
             return list(starmap(slice, pairwise(edges)))
-        return [slice(at, at + step) for at in range(start, self.cells, step)]
+        return [
+            slice(at, at + step) for at in range(start, max(self.shards, start + (start < self.cells)), step)
+        ]
 
     def copy(
         self,
@@ -977,19 +956,17 @@ class Table:
         """Its reports with their stamps, for another replica to merge. The outranked ones come last."""
         rows = self._rows(wanted, part)
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
-        if with_outranked and (self.outranked or self._beaten):
-            outranked = self._set_aside(range(self.cells)[part])
+        if with_outranked and (self.outranked or self._beaten) and (own := range(self.shards)[part]):
+            outranked = self._set_aside(own)
             rows = np.frombuffer(rows.tobytes() + outranked["row"].tobytes(), rows.dtype)
             stamps = np.append(stamps, outranked["stamp"])
-        return reports_of(rows, names, stamps.tobytes(), self.uris.of(rows))
+        return reports_of(rows, names, stamps.tobytes())
 
     def copy_parts(
-        self, names: Names, parts: Iterable[range], wanted: NDArray[np.bool_] | None = None
+        self, names: Names, parts: Sequence[range], wanted: NDArray[np.bool_] | None = None
     ) -> Reports:
-        """As `copy`, of several runs of cells."""
-        rows = np.concatenate([self._rows(wanted, slice(part.start, part.stop)) for part in parts])
-        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
-        return reports_of(rows, names, stamps.tobytes(), self.uris.of(rows))
+        """As `copy`, of the shards among these parts of its `Layout`."""
+        return self.copy(names, wanted, slice(parts[0].start, parts[0].stop))
 
     def short_rows(self) -> Rows:
         rows = self._rows(self.short())
@@ -1001,7 +978,7 @@ class Table:
 
     def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
         """A checksum of those shards' reports, to compare with another replica's. It is never stored."""
-        if wanted is not None and not (self._own(self.tables._seen) > wanted).any():
+        if wanted is not None and not (self._own(self.tables._seen) > wanted[: self.shards]).any():
             wanted = None
         if wanted is None and self._summed[0] == self.edit:
             return self._summed[1]
@@ -1009,7 +986,7 @@ class Table:
         if wanted is None and self._packed[0] == self.edit:
             total.update(self._packed[1])
         else:
-            first, end = 0, self.cells
+            first, end = 0, self.shards
             if wanted is not None:  # a recovery asks for one slice at a time
                 first, end = int(wanted.argmax()), wanted.tobytes().rfind(1) + 1
             for part in self.slices():
@@ -1037,22 +1014,19 @@ class Table:
 
     @property
     def has_quick_snapshot(self) -> bool:
-        """Single rollouts and draws mostly share their sources, so a step can take more of them."""
+        """Draws mostly share their runners, so a step can take more of them."""
         if self._snapshot[0] == self.edit:
             return True
         if not self.has_singles:
             return self._is_small
-        size_bytes = self.count * self.tables.dtype.itemsize + len(self.uris) + self.draws.bytes_to_seal
+        size_bytes = self.count * self.tables.dtype.itemsize + self.draws.bytes_to_seal
         return size_bytes <= SUMMED_SLICES * values.SLICE_BYTES
 
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
             rows, workers = self._pack()
-            uris = self.uris.of(np.frombuffer(rows, self.tables.dtype))
-            reports = self._less_spare(
-                Reports(rows, names.of(workers), self.tables.metrics, uris=uris), names
-            )
+            reports = self._less_spare(Reports(rows, names.of(workers), self.tables.metrics), names)
             reports = with_draws(reports, self.draws.sealed()) if self.draws.count else reports
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
@@ -1066,10 +1040,8 @@ class Table:
         self._snapshot, self._packed = _NO_SNAPSHOT, _NOT_PACKED
         edit, digest, workers = self.edit, hashlib.sha256(), []
         packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
-        uris = io.BytesIO()
-        for part in self.slices_to_copy() if self.uris else self.slices():
+        for part in self.slices():
             rows = self._rows(None, part)
-            uris.write(self.uris.of(rows))
             packed.write(raw := rows.view(np.uint8).data)
             digest.update(raw)
             workers.append(distinct(rows["worker"]))
@@ -1083,7 +1055,7 @@ class Table:
                 if self.edit != edit:
                     return
             (named := with_room(named)).update(names.of(keys))
-        reports = Reports(packed.getvalue(), named, self.tables.metrics, uris=uris.getvalue())
+        reports = Reports(packed.getvalue(), named, self.tables.metrics)
         for draws in self.draws.sealed_in_slices() if self.draws.count else ():
             reports = with_draws(reports, draws) if draws else reports
             yield
@@ -1098,19 +1070,24 @@ class Table:
         self._snapshot = edit, counted, digest.digest() if counted is reports else counted.digest()
 
 
+def _painted(
+    floors: NDArray[np.uint32] | None, size: int, ids: ShardSet, generation: int
+) -> NDArray[np.uint32]:
+    paint(floors := np.zeros(size, np.uint32) if floors is None else floors, ids, generation)
+    return floors
+
+
 def source_of(runner: Runner) -> Source:
-    return Provenance(runner.name, token=runner.token, teams=(runner.team,))
+    return runner.source or Provenance(runner.name, token=runner.token, teams=(runner.team,))
 
 
 def with_draws(reports: Reports, draws: Draws) -> Reports:
     return replace(reports, draws=draws) if draws.count else reports
 
 
-def reports_of(rows: Rows, names: Names, stamps: bytes = b"", uris: bytes = b"") -> Reports:
+def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
     packed = rows.base if isinstance(rows.base, bytes) and len(rows.base) == rows.nbytes else rows.tobytes()
-    return Reports(
-        packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps, uris=uris
-    )
+    return Reports(packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps)
 
 
 def merged(sets: Sequence[Reports], redos: Sequence[RedoDecision] = ()) -> Reports | None:
@@ -1131,11 +1108,7 @@ def _merged_rows(sets: Sequence[Reports], redos: Sequence[RedoDecision]) -> Repo
     held, names = cells.take(firsts), {0: ""} | {key: name for one in sets for key, name in one.names.items()}
     if (differs := cells != held.take(places)).any():
         bases = (places - shards).compress(differs)
-        resolve(held, dtype, cells.compress(differs), bases, [Outdated.by(redos).knowing(names.get)])
+        outdated = Outdated(Outdated.by(redos).generations | INHERITED, names.get)
+        resolve(held, dtype, cells.compress(differs), bases, [outdated])
     rows, stamps = held.view(dtype)["row"], held.view(dtype)["stamp"].tobytes()
-    uris = Uris(int(shards.max(initial=0)) + 1)
-    for one in sets:
-        uris.add(one.rows, rows.itemsize, one.uris)
-    return Reports(
-        rows.tobytes(), names_of(rows["worker"], names), sets[0].metrics, stamps, uris=uris.of(rows)
-    )
+    return Reports(rows.tobytes(), names_of(rows["worker"], names), sets[0].metrics, stamps)

@@ -118,6 +118,22 @@ def _sources(whole: Provenance, size: int, ran_by: bytes, uris: tuple[str, ...])
         )
         if ran_by:
             at = places[rollout]
-            yield Provenance(workers[at], (), whole.token, lost, teams=whole.teams[at : at + 1], uri=uri)
+            yield Provenance(
+                workers[at],
+                (),
+                whole.token,
+                lost,
+                teams=whole.teams[at : at + 1],
+                uri=uri,
+                is_outdated=whole.is_outdated,
+            )
         else:
-            yield Provenance(whole.worker, whole.others, whole.token, lost, teams=whole.teams, uri=uri)
+            yield Provenance(
+                whole.worker,
+                whole.others,
+                whole.token,
+                lost,
+                teams=whole.teams,
+                uri=uri,
+                is_outdated=whole.is_outdated,
+            )

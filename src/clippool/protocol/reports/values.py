@@ -193,6 +193,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     untracked_draws: bool = False  # its `from_job` may have lost draws that it does not list
     unvouched: list[str] = []  # its `from_job`'s `unvouched_workers` whose reports it has, from format 13 on
     versions: list[str] = []  # those of `task_code` that today's workers can have, from format 14 on
+    has_outdated: bool = False  # some of those reports came last in its `from_job`, and still do
 
     @property
     def spec(self) -> Spec:

@@ -13,7 +13,6 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Copy, Decide, Fingerprints, Prepare, Pull, Reconcile
 from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports import values
-from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.values import Unreadable
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 
@@ -110,10 +109,9 @@ class Gaps:
             return 0
         table = job.table
         most = MAX_FILLED_SLICES * values.SLICE_BYTES // table.row_bytes()
-        cells = max(table.cells, 8 * len(prepare.have))
-        if cells - table.count <= most:
+        if table.shards - table.count <= most:
             return 0
-        if (lacking := int((from_bitmap(prepare.have, cells) > padded(table.seen(), cells)).sum())) <= most:
+        if (lacking := int((from_bitmap(prepare.have, table.shards) > table.seen()).sum())) <= most:
             return 0
         self._pull({job.key: (sender,)}, now, with_rows=True)
         return lacking
@@ -153,7 +151,7 @@ class Gaps:
                 self._tell_result(sender, key)
             elif job.entry and job.step >= step + (not have):
                 have = agreeing(job.table, have, pull.hints.get(key, b"")) if job.step == step else b""
-                wanted = job.table.seen() > from_bitmap(have, job.table.cells)
+                wanted = job.table.seen() > from_bitmap(have, job.table.shards)
                 sums = pull.draw_sums.get(key, b"")
                 end = job.table.cut_for_draws(0, next_slice(wanted, 0, job.table.row_bytes()), sums)
                 copy = job.copy(self._state.names, now, but=have, their_sums=sums, part=slice(0, end or None))

@@ -105,7 +105,7 @@ class Receiver:
             job = self._state.jobs.get(key)
             if job and job.entry and job.table.count and key not in self._differing:
                 recover.have[key] = to_bitmap(job.table.seen())
-                size += job.table.cells
+                size += job.table.shards
             if job and job.entry and job.table.draws.count:
                 recover.draw_sums[key] = job.table.draws.sums()
                 size += job.table.cells

@@ -32,7 +32,7 @@ from clippool.model.spans import Ints
 from clippool.model.text_spans import gather_text
 from clippool.protocol.reports.draws._rows import Rows as HeldRows
 from clippool.protocol.reports.names import distinct
-from clippool.protocol.reports.uris import sizes_of, tag_of, tags_of
+from clippool.protocol.reports.uris import sizes_of, tags_for, tags_of
 from clippool.protocol.reports.values import CONFLICTING, Reports, row_dtype
 
 LOSS = np.dtype([("age_s", "<f8"), ("cause", "u1")])  # each lost draw in a sent row's trace
@@ -72,7 +72,7 @@ def _sender_of(source: Source) -> _Sender:
     sender = _plain_sender(worker, token, lost is not None)
     if source != Provenance(worker, (), token, lost and tuple(map(plain, lost[:MAX_LISTED])), uri=source.uri):
         runner = Runner(worker, (*source.teams, token)[0], token, source=replace(source, uri=""))
-        return _Sender(runner.key, runner, sender.flags, uri)
+        return _Sender(runner.key, runner, sender.flags | Sent.OUTDATED * source.is_outdated, uri)
     if not (lost or uri):
         return sender
     losses = np.array([(one.age_s, _CODES[one.cause]) for one in lost or ()], LOSS).tobytes()
@@ -186,7 +186,7 @@ def as_packed(layout: Layout, draws: Draws, *, with_uris: bool = True) -> Report
         values[at, :, 1] = details["squares"]
     if with_uris and len(at := uri_sizes.nonzero()[0]):
         spans = map(slice, starts.take(at).tolist(), (starts + uri_sizes).take(at).tolist())
-        tags = np.fromiter(map(tag_of, map(draws.text.__getitem__, spans)), np.uint64, len(at))
+        tags = tags_for(list(map(draws.text.__getitem__, spans)))
         values.view(np.uint64)[at, 0, 1], uris = tags, gather_text(draws.text, starts, uri_sizes)
     return Reports(packed.tobytes(), names, metrics, stamps_of_sent(own).tobytes(), uris=uris)
 
@@ -199,6 +199,8 @@ def _sources(layout: Layout, draws: Draws, places: Ints, packed: Rows) -> dict[i
     def key_of(runner_key: int, lost: tuple[LostDraw, ...] | None) -> int:
         runner = draws.runners[runner_key]
         source = runner.source or _plain_source(runner.name, runner.token, lost)
+        if runner.source and runner.source.lost is None:  # a restore may have marked its row as TOLD
+            source = replace(runner.source, lost=lost)
         names[key := source_key(source)] = source
         return key
 
@@ -242,6 +244,11 @@ def with_sent_packed(layout: Layout, reports: Reports, *, with_uris: bool = True
         rest if rest.rows else Draws(),
         singles.uris,
     )
+
+
+def as_stored_before_rows(layout: Layout, sealed: Reports) -> Reports:
+    """As a release before format 14 would have sealed them. Its log may have voted for their digest."""
+    return replace(with_sent_packed(layout, sealed).with_uris_in_sources(), stamps=b"", draws=Draws())
 
 
 def merged_draws(*sets: Draws) -> Draws:

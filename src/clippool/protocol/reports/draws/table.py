@@ -35,6 +35,20 @@ STAGE, SHORT, HAS_LATER = 7, 8, 16
 HAS_SCORE, MAY_BE_SHORT, HAS_LIST = 4, 8, 16  # in the mark of its sent rows
 FIRST, LATER, SENT = 1, 2, 4  # the parts of a rollout
 PLACED, MALFORMED, NO_MEMORY, SKIPPED = range(4)
+# Of each job's part of the columns that are placed at once.
+HEAD = np.dtype(
+    [
+        ("key", "<u8"),
+        ("nonce", "<u8"),
+        ("epoch", "<u4"),
+        ("generation", "<u4"),
+        ("rows", "<u4"),
+        ("text_bytes", "<u4"),
+        ("ages", "<u4"),
+        ("metrics", "<u2"),
+        ("is_over", "?"),  # it awaits nothing more in this generation, so it may close
+    ]
+)
 PLACING = np.dtype([(name, "<i8") for name in ("status", "has_changed", "count", "ends", "size_bytes")])
 MIN_WASTE_BYTES = 2**16  # that are worth a pass over a table
 CODES = len(Cause), len(SUSPICIONS)
@@ -75,12 +89,22 @@ class DrawTable:
         return self._rows.sent
 
     @property
+    def has_leader(self) -> bool:
+        """Whether one of its job's leaders has written to it."""
+        return self._rows.top_epoch > 0
+
+    @property
     def changes(self) -> int:
         return self._rows.changes
 
     @property
     def size_bytes(self) -> int:
         return self._rows.size_bytes
+
+    @property
+    def heap_bytes(self) -> int:
+        """The part of `size_bytes` that its spec does not foretell."""
+        return self._rows.heap_bytes
 
     @property
     def copy_bytes(self) -> int:
@@ -135,7 +159,7 @@ class DrawTable:
 
     def tidy(self) -> None:
         """Free the memory of the sent rows that were replaced or dropped, once that is most of it."""
-        if self.sent_count == self.count and self._rows.heap_bytes > MIN_WASTE_BYTES + 2 * self.copy_bytes:
+        if self.sent_count == self.count and self.heap_bytes > MIN_WASTE_BYTES + 2 * self.copy_bytes:
             parts = list(map(self.take, self.slices()))
             self._rows.clear()
             for part in parts or [Draws(metrics=self.metrics)]:
@@ -214,6 +238,13 @@ class DrawTable:
         filled = (sizes.cumsum() - sizes).take(later) // (slices * values.SLICE_BYTES)
         cuts: list[int] = ((block + later[1:].compress(filled[1:] > filled[:-1])) * BLOCK).tolist()
         return cuts
+
+    def fitting_end(self, first: int, end: int, slices: int) -> int:
+        """Of the rollouts from `first` on whose rows fill so many slices. A bulky block is cut too."""
+        end, most_bytes = min([end, *self.cuts(first=first, slices=slices)]), slices * values.SLICE_BYTES
+        if end - first <= 2 * BLOCK and (draws := self.shown(np.arange(first, end))).size_bytes > most_bytes:
+            return max(int(next(draws.slices(most_bytes // 2)).array["rollout"][-1]), first + 1)
+        return end
 
     def slices(self, their_sums: bytes = b"") -> Iterator[Numbers]:
         """All that a replica with those sums may lack, a slice at a time."""

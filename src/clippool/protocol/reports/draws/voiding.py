@@ -58,6 +58,14 @@ def void_rows(
     return _of_redone_workers(rows, runners, redos) | _in_redone_shards(rows, redos, per_shard)
 
 
+def without_ages(rows: DrawRows, which: Flags, *, as_unknown: bool = False) -> None:
+    """Change these of the lost draws as `censoring.ageless` does, or so that their outcomes are unknown."""
+    are_censored = np.isin(rows["cause"], _CENSORING)
+    have_ages = (rows["seconds"] > _MIN_AGE_S) & (are_censored | rows["cut_short"])
+    have_ages &= which & (rows["stage"] == int(Stage.LOST))
+    rows["seconds"][have_ages] = 0 if as_unknown else _MIN_AGE_S * are_censored[have_ages]
+
+
 def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> Draws:
     """The draws as a reader that knows nothing of the redos must see them.
 
