@@ -11,6 +11,7 @@ import pytest
 
 from clippool.dispatch import relayed
 from clippool.dispatch.pieces import FORGET_S, Pieces
+from clippool.model.errors import Invalid
 from clippool.model.tokens import NamedToken, digest
 from clippool.wire.fleet import FRAME, Hello
 from clippool.wire.gate import Kind
@@ -24,6 +25,11 @@ from tests.fleet.test_gate import Node, connected
 
 GROUP = Group(Ticket("00", "nonce"), "key", [])
 encode = msgspec.msgpack.encode
+
+
+def nested(*fields):
+    """An array with one more field than its struct, which is too deep to skip."""
+    return encode([*fields, 0])[:-1] + b"\x91" * 20_000 + b"\x00"
 
 
 def frame_of(size, leader=ANY_LEADER):
@@ -61,10 +67,28 @@ def test_no_peer_can_forge_a_frame_or_mix_two():
     assert len(decoded(garbled + one)) == 1
 
 
-@pytest.mark.parametrize("message", [b"\x81\xa1\xff", encode([0, 0, 1, b"not deflated"]), b""])
+@pytest.mark.parametrize(
+    "message", [b"\x81\xa1\xff", encode([0, 0, 1, b"not deflated"]), b"", nested(0, 0, 1, b"")], ids=len
+)
 def test_what_a_worker_signed_and_is_no_frame_is_dropped(message, monkeypatch):
     monkeypatch.setattr("clippool.worker.parity_peers._encode", lambda _: message)
     assert not decoded(next(pieces_of(frame_of(1), 0, GROUP, 2, 1)))
+
+
+def test_a_datagram_that_cannot_be_read_is_dropped():
+    peers = ParityPeers()
+    for data in b"", b"\x93\xa1\xff", b"\x93\xa1c\xa1t" + nested(["00", "n"], 1, 1, 0, b""):
+        assert peers.datagram_received(data, None) is None
+
+
+@pytest.mark.integration
+@pytest.mark.parametrize("kind", [Kind.ASK_PEERS, Kind.PIECE])
+@scenario
+async def test_a_packet_that_cannot_be_read_is_refused(kind):
+    link = await connected((await Node().start()).url)
+    link.tasks[0].send(nested("w", "z") if kind == Kind.ASK_PEERS else b"\xc1", kind)
+    with pytest.raises(Invalid, match="parity"):
+        await link.running
 
 
 def times_asked(code, peers_at):

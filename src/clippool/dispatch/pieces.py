@@ -57,7 +57,7 @@ class Pieces:
             link = self._gate.open(carried.task, Stamp(*carried.stamp), _Unreachable())
             sender = self._senders[name] = _Sender(link)
         sender.heard_at, sender.assemblies[piece.stripe] = now, assembly
-        with suppress(msgspec.DecodeError, zlib.error, Malformed):  # its own worker signed it
+        with suppress(msgspec.DecodeError, RecursionError, zlib.error, Malformed):  # its own worker signed it
             if message and (frame := _joined(sender.stripes, piece.stripe, _decode(message))):
                 self._gate.take(sender.link, leader_id.to_bytes(8, "little") + frame[8:])
 

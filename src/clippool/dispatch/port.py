@@ -75,7 +75,6 @@ class SchedulingPort(Protocol):
     doubts: Doubts
     places: Places
     deleted: Collection[int]  # the keys of the deleted jobs
-    knows_token: Callable[[str], bool]  # whether the token with a `WorkerInfo.token_id` still works
 
     def listen(self, listener: Listener) -> None: ...
 

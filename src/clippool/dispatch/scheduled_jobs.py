@@ -54,8 +54,7 @@ class _Audience:
 
 
 class ScheduledJobs:
-    def __init__(self, reducer: Reducer, knows_token: Callable[[str], bool] = lambda _: True) -> None:
-        self.knows_token = knows_token
+    def __init__(self, reducer: Reducer) -> None:
         self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
         self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
         self.deleted: Collection[int] = reducer.state.amendments.deleted

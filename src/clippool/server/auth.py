@@ -78,10 +78,6 @@ class Auth:
         maker = self._callers[sha256]
         return Caller(frozenset(["job_token"]), maker.name, (maker.team,) if maker.team else (), grant)
 
-    def knows(self, token_id: str) -> bool:
-        """Whether the token with this id still works."""
-        return bytes.fromhex(token_id) in self._makers
-
     def credential_of(self, token_id: str) -> bytes:
         """Of the token with this id, or b"" if that no longer works."""
         try:

@@ -217,7 +217,7 @@ def _stamp_of(caller: Caller) -> Stamp:
 def _read(frame: bytes | memoryview, kind: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(frame[HEAD.size :], type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Malformed(f"a packet of parity is not valid: {error}") from None
 
 

@@ -121,8 +121,8 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 
 def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, FleetPort]:
-    router = Router(auth := Auth(settings.tokens, secret=settings.secret))
-    scheduled, access = ScheduledJobs(reducer, auth.knows), Access(reducer)
+    router = Router(Auth(settings.tokens, secret=settings.secret))
+    scheduled, access = ScheduledJobs(reducer), Access(reducer)
     scheduling = Cells(reducer, scheduled)
     router.add([*reports.routes(reducer), *rollouts.routes(reducer), *packed.routes(reducer)])
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet, scheduling.backlog), access))

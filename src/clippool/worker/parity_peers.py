@@ -133,7 +133,7 @@ class ParityPeers(asyncio.DatagramProtocol):
     def datagram_received(self, data: bytes, address: object) -> None:
         try:
             cookie, name, piece = _decode(data)
-        except (msgspec.DecodeError, UnicodeDecodeError):
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return
         if hmac.compare_digest(cookie.encode(), self.mailbox.cookie.encode()) and name in self._tasks:
             self._tasks[name].channel.send(_encode(piece), Kind.PIECE)
