@@ -1,9 +1,15 @@
 """A job counts one version of its task's code, unless its team allows another."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from clippool.dispatch.record import Record
+from clippool.protocol.job.outcome import conclude
+from clippool.protocol.reports.values import Reports
 from tests.cell.fleet import Run, error
 from tests.cell.world import World, steady
+from tests.protocol.drawn import sealed_of
 
 
 def versions(job):
@@ -110,3 +116,27 @@ def test_workers_are_compared_only_within_a_version(code, convicted):
     world.finish()
     assert [one.worker for one, _ in world.convictions] == convicted
     assert versions(job) == {"old", code}
+
+
+def after_a_deployment(code):
+    """A closed job and its rows. Two workers that pass more often have run its last 15%."""
+
+    def passing(rate):
+        return lambda held, random: Run(random.uniform(0.3, 0.7), (float(random.random() < rate),))
+
+    world = World(turn_s=0.05, is_checked=False)
+    fleet, job = world.fleet(8, 8, code="old", task=passing(0.25)), world.submit(500, 4)
+    world.until(lambda: len(job.counted()) > 1700)
+    for worker in fleet:
+        worker.leave()
+    world.fleet(2, 8, code=code, task=passing(0.75))
+    job.allowed = frozenset([code])
+    world.load(job)
+    world.finish()
+    return conclude(sealed_of(job.spec, reports := Reports(draws=job.draws())), 3), reports
+
+
+@pytest.mark.parametrize("code", ["old", "new"])
+def test_the_record_of_workers_leaves_out_a_job_of_several_versions(code):
+    record = SimpleNamespace(_doubts=SimpleNamespace(in_job=lambda fleet: frozenset()))
+    assert any(Record._tallies(record, *after_a_deployment(code), {})) == (code == "old")

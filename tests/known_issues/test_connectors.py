@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from tests.cell.test_versions import after_a_deployment
 from tests.harnesses.conftest import start  # noqa: F401
 from tests.harnesses.test_lm_eval import TASK, offline  # noqa: F401
 from tests.known_issues.test_bounds import known
@@ -60,3 +61,9 @@ def test_a_subprocess_that_something_else_kills_earns_no_declared_score(tmp_path
 
     monkeypatch.chdir(tmp_path)
     assert asyncio.run(scenario()) != ["FAILED ERROR"]
+
+
+@known("reports do not name their workers' versions, so the estimator takes them for one fleet")
+def test_a_result_compares_workers_only_within_a_version():
+    closed, _ = after_a_deployment("new")
+    assert not closed.job.result.suspect_workers

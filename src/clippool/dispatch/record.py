@@ -128,9 +128,12 @@ class Record:
     def _tallies(self, closed: Closed, reports: Reports, names: dict[int, str]) -> Iterator[tuple[str, Rows]]:
         """For each fleet with a part in the job, of its first metric. It adds their workers to `names`.
 
-        A `from_job` is left out, since the record has had its reports before.
+        A `from_job` is left out, since the record has had its reports before. So is a job with several
+        versions of the code, whose workers may rightly differ.
         """
         if closed.summary.status != "final" or (spec := closed.spec).own_scores or spec.from_job:
+            return
+        if spec.task and not closed.only_task_code and (result := closed.job.result) and result.task_code:
             return
         folds = Folds(spec, reports, only_complete=True)
         rows, owner, column = folds.figures.array, closed.summary.owner, headline_column(spec)
