@@ -18,7 +18,7 @@ from clippool.storage.encoding import CheckedJob, unpack_reports
 from tests.node.test_backup_late import operator_of
 from tests.protocol.written import DENIED, GRANTED, LOST, Row, V
 from tests.reducer.staging import run
-from tests.reducer.test_held_draws import Leader, scores, well
+from tests.reducer.test_held_draws import Leader, no_other_leader, scores, well  # noqa: F401
 
 pytestmark = pytest.mark.slow
 

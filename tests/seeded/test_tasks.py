@@ -13,7 +13,6 @@ from tests.seeded.tasks.schedule import TaskSchedule
 pytestmark = pytest.mark.slow
 
 SEEDS, MAX_SEEDS_TO_FIND = 12, 10
-KNOWN_ISSUES = {"OldWriteArrivesAfterACopyOfNewerScores"}
 SHOWN_BY = {
     "lists_no_lost_draws": histories.WorkerReturnsAfterItWasGivenUp,
     "pools_without_lost_draws": histories.WorkerReturnsAfterItWasGivenUp,
@@ -27,6 +26,7 @@ SHOWN_BY = {
     "ages_a_draw_until_it_is_given_up": histories.WorkerReturnsAfterItWasGivenUp,
     "says_over_too_early": histories.TwoLeadersAlternate,
     "gives_a_new_leaders_workers_no_lease": histories.GrantArrivesAfterItsDenial,
+    "believes_the_ages_of_any_write": histories.OldWriteArrivesAfterACopyOfNewerScores,
     "never_gives_up_on_a_dead_worker": histories.ZoneTakesTheLeaderAndWorkers,
     "counts_a_trial": histories.WorkerReturnsAfterItWasGivenUp,
     "keeps_a_convicts_scores": histories.LiarIsConvicted,
@@ -45,7 +45,7 @@ def test_no_fault_changes_where_a_job_stops(seed):
     assert run_schedule(seed, goals=True, kind=TaskSchedule)["results checked"]
 
 
-@pytest.mark.parametrize("name", [name for name in histories.HISTORIES if name not in KNOWN_ISSUES])
+@pytest.mark.parametrize("name", histories.HISTORIES)
 def test_every_promise_holds_in_a_history(name):
     assert run_schedule(1, kind=histories.HISTORIES[name])["results checked"]
 

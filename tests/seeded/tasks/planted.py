@@ -139,3 +139,8 @@ def keeps_a_convicts_scores(real, *args):
 @planted(outcome, "_pooled", "past the bound|wrong estimate")
 def understates_the_bound(real, *args):
     return replace(real(*args), clip_bound=1e-6)
+
+
+@planted(intake, "_without_older_ages", "stale age")
+def believes_the_ages_of_any_write(real, write, *_):
+    return write

@@ -42,8 +42,11 @@ def rows_of(story, workers):
     draws, rows, at = story.reading.draws, [], 0
     for row, scores in zip(draws.array, draws.score_matrix.tolist(), strict=True):
         rollout, draw, generation = (row[name].item() for name in ("rollout", "draw", "generation"))
-        uri, worker = draws.text[at : at + int(row["uri_bytes"])].decode(), workers[row["runner"].item()]
+        uri = draws.text[at : at + int(row["uri_bytes"])].decode()
         at += int(row["uri_bytes"]) + int(row["trace_bytes"])
+        if not row["epoch"]:  # it is inherited, and `results` checks that against the earlier job's rows
+            continue
+        worker = workers[row["runner"].item()]
         said = Stage(row["stage"]), Cause(row["cause"]), row["seconds"].item(), generation
         scores = [one if one == one else None for one in scores]
         run, is_void = story.runs.get((rollout, draw)), story.is_void(rollout, worker.name, generation)

@@ -295,7 +295,7 @@ class Replica:
             self.touch(job)
             if job.entry:
                 if copy.reports.draws.count:
-                    job.table.tables.draw_gates.copied_at[job.table.handle] = now
+                    job.table.draws.note_copy(now)
                 decisions: list[Decision] = [job.entry, *job.redos]
                 self.out.decided += [(job.key, value) for value in decisions[step:]]
 

@@ -70,7 +70,8 @@ def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> 
     """The draws as a reader that knows nothing of the redos must see them.
 
     A void draw becomes DENIED, with the cause RETRIED if it had run to an end. But a lost one stays where
-    `Redos.outlasting` would keep it, with the age that this leaves it.
+    `Redos.outlasting` would keep it, with the age that this leaves it. A shard may have been named for
+    being slow, so its open draws are lost too, and unknown, unless the redo spared no report.
     """
     if not any(one.request for one in redos):
         return draws
@@ -85,6 +86,9 @@ def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> 
     seconds, are_censored = void["seconds"], np.isin(void["cause"], _CENSORING)
     restarted_in = max((at for at, one in _by_generation(redos) if not one.kept), default=0)
     are_afresh = are_named & are_censored & ((seconds == _MIN_AGE_S) | (void["generation"] < restarted_in))
+    were_cut = are_named & ~of_workers.take(places) & (void["stage"] == Stage.GRANTED)
+    were_cut &= void["generation"] >= restarted_in
+    void["stage"][were_cut], void["cause"][were_cut], seconds[were_cut] = Stage.LOST, Cause.RETRIED, 0
     stay = (void["stage"] == Stage.LOST) & ~are_afresh
     have_ages = stay & (seconds > _MIN_AGE_S) & (are_censored | void["cut_short"])
     seconds[have_ages] = _MIN_AGE_S * (are_censored & ~are_named)[have_ages]
