@@ -21,8 +21,8 @@ from clippool.reducer.tasks import Tasks
 SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 2, 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
-OFFER_AT_JOBS, MAX_LENT_JOBS = 4, 4  # a busy sibling answers an offer in about the time that so many take
-OFFER_AT_SHORT_JOBS, MAX_LENT_SHORT_JOBS = 1, 1  # and at once, if it pools beside its loop
+# A busy sibling answers an offer in about so much time, and lends about so much work.
+OFFER_AT_S, MAX_LENT_S, MAX_JOBS = 0.02, 0.01, 4
 MAX_LENT_BYTES = 8 * 2**20  # of one job, which is copied and encoded in one step
 
 
@@ -31,6 +31,12 @@ _Waiting = tuple[float, Round, Sealed]  # with when it came
 
 def _weight(sealed: Sealed) -> int:
     return costs.weight_of(sealed.entry.spec, sealed.reports)
+
+
+def _jobs_in(queue: deque[_Waiting], time_s: float) -> int:
+    """How many jobs like its last take that long, from one up to `MAX_JOBS`."""
+    each_s = costs.pooling_s((last := queue[-1][2]).entry.spec, _weight(last)) if queue else time_s
+    return min(max(int(time_s / each_s), 1), MAX_JOBS)
 
 
 def _may_lend(sealed: Sealed) -> bool:
@@ -127,9 +133,9 @@ class Pooler:
     # Lending
 
     def _offer_if_running_out(self) -> None:
-        has_backlog = len(self._waiting) > OFFER_AT_JOBS or len(self._short) > OFFER_AT_SHORT_JOBS
-        had_backlog, self._has_backlog = self._has_backlog, has_backlog
-        if had_backlog and not has_backlog and not self._lent:
+        has_backlog = any(len(one) > _jobs_in(one, OFFER_AT_S) for one in (self._waiting, self._short))
+        had_backlog, self._has_backlog = self._has_backlog, has_backlog or bool(self._lent)
+        if had_backlog and not self._has_backlog:
             self._lending.offer()
 
     async def _conclude_borrowed(self, sealed: Sealed) -> Pooled:
@@ -151,13 +157,13 @@ class Pooler:
 
     def _lend(self, sibling: str) -> None:
         """Only the last third of a queue, since other siblings may offer too."""
-        for queue, most in (self._waiting, MAX_LENT_JOBS), (self._short, MAX_LENT_SHORT_JOBS):
+        for queue in self._waiting, self._short:
             own = [
                 (asker, sealed)
                 for _, asker, sealed in queue
                 if asker.job.key not in self._lent and asker.needs(sealed) and _may_lend(sealed)
             ]
-            for _ in range(min(len(own) // 3, most)):
+            for _ in range(min(len(own) // 3, _jobs_in(queue, MAX_LENT_S))):
                 asker, sealed = own.pop()
                 self._lent.add(asker.job.key)
                 self._tasks.spawn(self._pool_at(sibling, asker, sealed))
