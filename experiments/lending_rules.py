@@ -56,7 +56,9 @@ def burst(seed):
             world.boot(machine)
         await until(lambda: not world.waiting())
         for one in world.processes.values():  # virtual time stands still within a turn
-            one.reducer.driver.pooler._now = lambda own=one.loop: max(own.time(), own._busy_until + own.origin_s)
+            one.reducer.driver.pooler._now = lambda own=one.loop: max(
+                own.time(), own._busy_until + own.origin_s
+            )
         for job in ids:
             await submit(world, job, shards=1)
         waits_s = asyncio.gather(*(wait_s(job, world.now + 0.1) for job in ids))
@@ -75,4 +77,8 @@ if __name__ == "__main__":
     for name, (proposer.MAX_SEALED_WORK_S, pooler.OFFER_AT_S, pooler.MAX_LENT_S) in RULES.items():
         pooler.Pooler._lend = lend if pooler.MAX_LENT_S else lambda *_: None
         waits_s, poolings = zip(*map(burst, range(SEEDS)), strict=True)
-        print(f"{name:30} p99", *(f"{1e3 * one:4.0f}" for one in waits_s), f"ms, {np.mean(poolings):.0f} poolings")
+        print(
+            f"{name:30} p99",
+            *(f"{1e3 * one:4.0f}" for one in waits_s),
+            f"ms, {np.mean(poolings):.0f} poolings",
+        )

@@ -13,6 +13,7 @@ metrics  the same, with 8 metrics and 50 groups
 goals    the same as dealt, with a goal that no look meets
 alone    as dealt, but the jobs end one at a time
 million  two dealt jobs of 1,000,000: a peek, each close, an export and a comparison
+sdk-million  the same, of a team's reports
 """
 
 import argparse
@@ -22,6 +23,7 @@ import tempfile
 import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -36,14 +38,15 @@ from clippool.node.local import LocalCluster
 
 BURSTS = {"dealt": "40,000", "broken": "40,000, 3 broken", "metrics": "40,000, 8 metrics, 50 groups"}
 BURSTS["goals"] = "40,000, a goal that is missed"
-CASES = ["sdk", "whole", *BURSTS, "alone", "million"]
+REPORTED = "sdk", "whole", "sdk-million"
+CASES = ["sdk", "whole", *BURSTS, "alone", "million", "sdk-million"]
 MAX_ALONE = 20
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("cases", nargs="*", default=CASES)
 parser.add_argument("--jobs", type=int, default=200)
 parser.add_argument("--reducers", type=int, default=4, help="on each of three nodes")
-parser.add_argument("--workers", type=int, default=600, help="that report, with sdk and whole")
+parser.add_argument("--workers", type=int, default=600, help="that report, in the cases of a team")
 parser.add_argument("--large", type=int, default=50_000, help="the shards of a job of million")
 parser.add_argument("--settle-s", type=float, default=5, help="the pause before the end, and after it")
 options = parser.parse_args()
@@ -68,69 +71,67 @@ class Run:
     async def fill(self, shape, count):
         await self.leader.connect()
         async with self.saving(count * shape.shards * shape.per_shard):
+            if self.case in REPORTED:
+                return await self.report(shape.shards, count)
             return [
                 await drawn.fill(self.client, self.leader, shape, f"j{at}", self.rng, at < drawn.CHECKED_JOBS)
                 for at in range(count)
             ]
 
-    async def close(self, handles, end, settle_s):
-        """Their results and waits, and each process's time from the end until the last."""
+    async def report(self, shards, count):
+        ids, is_whole = [f"j{at}" for at in range(count)], self.case == "whole"
+        spec = {"shards": shards, "rollouts_per_shard": sdk.PER_SHARD, "value_range": (0, 1)}
+        handles = [await self.client.submit(one, min_coverage=1.0, deadline_s=3600, **spec) for one in ids]
+        work = partial(sdk.work, self.cluster.urls, self.cluster.token, ids, shards, is_whole)
+        processes = min(12 * options.reducers, options.workers)
+        with multiprocessing.get_context("fork").Pool(processes) as senders:
+            senders.map(work, [range(first, options.workers, processes) for first in range(processes)])
+        self.reporter = self.client.reporter("w0", spool=False)
+        return [
+            drawn.Filled(one, sdk.reports(one.id, own, [shards - 1], is_whole), own.mean(), None)
+            for one, own in zip(handles, sdk.scores_of(count, shards), strict=True)
+        ]
+
+    def ending(self, jobs):
+        async def report():
+            for job in jobs:
+                job.last[0](self.reporter)
+
+        return report if self.case in REPORTED else drawn.ending(self.leader, jobs)
+
+    async def close(self, jobs, settle_s):
+        """Their waits, and each process's time from the end until the last result."""
 
         async def result_of(handle):
             return await handle.result(timeout=120), time.monotonic() - ended_at
 
-        answers = asyncio.gather(*map(result_of, handles))
+        answers, end = asyncio.gather(*(result_of(job.handle) for job in jobs)), self.ending(jobs)
         await asyncio.sleep(settle_s)
         before, ended_at = self.meter.cpu_s(), time.monotonic()
         await end()
         results, waits = zip(*await answers, strict=True)
-        return results, waits, self.meter.since(before)
+        spent_s = self.meter.since(before)
+        list(map(drawn.check, jobs, results))
+        return waits, spent_s
 
-    async def burst(self, handles, end):
-        results, waits, (*cpu_s, own_s) = await self.close(handles, end, options.settle_s)
+    async def burst(self):
+        jobs = await self.fill(SHAPES[BURSTS.get(self.case, "40,000")], options.jobs)
+        waits, (*cpu_s, own_s) = await self.close(jobs, options.settle_s)
         before, (median, p99) = self.meter.cpu_s(), np.quantile(waits, [0.5, 0.99])
         await asyncio.sleep(options.settle_s)
-        in_ms = (1e3 * one / len(handles) for one in (sum(cpu_s), own_s, sum(self.meter.since(before)[:-1])))
+        in_ms = (1e3 * one / len(jobs) for one in (sum(cpu_s), own_s, sum(self.meter.since(before)[:-1])))
         self.say(f"p50 {median:.3f} s, p99 {p99:.3f} s. The busiest reducer computed for {max(cpu_s):.3f} s")
         self.say(
             "a job took the nodes {:.1f} ms, and the client {:.1f}. Then the nodes took {:.1f}".format(*in_ms)
         )
-        return results
-
-    async def reported(self):
-        ids, is_whole = [f"j{at}" for at in range(options.jobs)], self.case == "whole"
-        spec = {"shards": sdk.SHARDS, "rollouts_per_shard": sdk.PER_SHARD, "value_range": (0, 1)}
-        handles = [await self.client.submit(one, min_coverage=1.0, deadline_s=3600, **spec) for one in ids]
-        scores, processes = sdk.scores_of(len(ids)), min(12 * options.reducers, options.workers)
-        shares = [range(first, options.workers, processes) for first in range(processes)]
-        async with self.saving(scores.size):
-            with multiprocessing.get_context("fork").Pool(processes) as senders:
-                senders.starmap(
-                    sdk.work, [(self.cluster.urls, self.cluster.token, ids, one, is_whole) for one in shares]
-                )
-        async with self.client.reporter("w0", spool=False) as reporter:
-
-            async def end():
-                for job_id, own in zip(ids, scores, strict=True):
-                    sdk.report(reporter, job_id, own, [sdk.SHARDS - 1], is_whole)
-
-            results = await self.burst(handles, end)
-        for result, sent in zip(results, scores, strict=True):
-            assert result.coverage == 1 and abs(result.plain_mean - sent.mean()) < 1e-9
-        if not is_whole:
-            uris = [sdk.uri_of(ids[0], *at) for at in np.ndindex(sdk.SHARDS, sdk.PER_SHARD)]
-            assert [one.uri for one in await handles[0].rollouts()] == uris
-
-    async def together(self):
-        jobs = await self.fill(SHAPES[BURSTS[self.case]], options.jobs)
-        results = await self.burst([job.handle for job in jobs], drawn.ending(self.leader, jobs))
-        list(map(drawn.check, jobs, results))
+        if self.case == "sdk":
+            uris = [sdk.uri_of("j0", *at) for at in np.ndindex(SHAPES["40,000"].shards, sdk.PER_SHARD)]
+            assert [one.uri for one in await jobs[0].handle.rollouts()] == uris
 
     async def in_turn(self, jobs, pause_s):
         waits, cpu_s = [], []
         for job in jobs:
-            results, own, spent = await self.close([job.handle], drawn.ending(self.leader, [job]), pause_s)
-            drawn.check(job, *results)
+            own, spent = await self.close([job], pause_s)
             waits += own
             cpu_s.append(sum(spent[:-1]))
         typical_s, own_s = np.median([waits, cpu_s], axis=1)
@@ -161,7 +162,10 @@ class Run:
         one, other = jobs = await self.fill(shape := replace(SHAPES["1,000,000"], shards=options.large), 2)
         async with self.stalls("a peek"):
             peek = await self.read("a peek", one.handle.peek)
-        assert abs(peek.provisional_estimate - one.expected.estimate) < 10 / shape.shards
+        assert (
+            peek.coverage == (shape.shards - 1) / shape.shards
+            and abs(peek.provisional_estimate - one.mean) < 0.1
+        )
         async with self.stalls("the closes and their archiving"):
             await self.in_turn(jobs, options.settle_s)
             await asyncio.sleep(options.settle_s)
@@ -172,9 +176,7 @@ class Run:
 async def measure(case, cluster):
     async with clippool.AsyncClient(cluster.urls, cluster.token) as client:
         run = Run(case, cluster, client)
-        await {"sdk": run.reported, "whole": run.reported, "alone": run.alone, "million": run.million}.get(
-            case, run.together
-        )()
+        await {"alone": run.alone, "million": run.million, "sdk-million": run.million}.get(case, run.burst)()
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ CHECKED_JOBS = 3  # against a close in this process. The others' results are che
 @dataclass
 class Filled:
     handle: object
-    last: Draws  # of its last shard, which are not saved yet
+    last: Draws | list  # the draws of its last shard, or the call that reports it
     mean: float
     expected: object  # its result, if that is checked
 

@@ -15,6 +15,7 @@ from clippool.protocol.reports.listing import listing_of
 from clippool.protocol.reports.reruns import FailedShards
 from clippool.wire.rollouts import RolloutColumns
 from clippool.wire.stream import encode
+from tests.protocol import test_sent_fold
 from tests.protocol.drawn import random_job, sealed_of
 
 
@@ -41,6 +42,19 @@ def test_pages_of_columns_hold_the_rollouts_that_are_listed(seed, monkeypatch):
         columns = table.to_dict()
         assert columns["uri"] == [one.uri or None for one in counted] == table.own_scores()[3].tolist()
         assert columns["redrawn"] == [bool(one.lost) for one in counted]
+
+
+def test_pages_of_a_teams_rows_hold_the_rollouts_that_are_listed(monkeypatch):
+    direct, of_draws = [], exported._of_draws
+    monkeypatch.setattr(exported, "_of_draws", lambda *given: direct.append(of_draws(*given)) or direct[-1])
+    for seed in range(80):
+        spec, stored, failed = test_sent_fold.random_job(seed)
+        failed, per_shard = failed if seed % 4 == 0 else b"", Layout.of(spec).per_shard
+        listing = listing_of(spec, stored, failed)
+        table = RolloutTable(spec, list(pages_of(spec, test_sent_fold.as_sent(spec, stored), failed, 7)))
+        assert list(table) == listing.counted()
+        assert table.lost == {divmod(number, per_shard): lost for number, lost in listing.lost.items()}
+    assert sum(bool(page.lost) for page in direct) > 10
 
 
 def test_a_page_of_bulky_draws_ends_early_but_never_inside_a_rollout(monkeypatch):

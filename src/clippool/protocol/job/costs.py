@@ -42,8 +42,9 @@ def weight_of(spec: Spec, reports: Reports) -> int:
 
 
 def weight_of_draws(spec: Spec, rows: int) -> int:
-    """`pooling_s` prices a leader's by the shards that they fill."""
-    return min(rows, spec.shards) if spec.task else weight(spec, rows, 0)
+    """`pooling_s` prices a leader's by the shards that they fill, and a team's cost as much."""
+    shards = min(rows, spec.shards)
+    return shards if spec.task else shards + int(rows * DRAW_S / VALUE_S)
 
 
 def pooling_s(spec: Spec, reports: int) -> float:

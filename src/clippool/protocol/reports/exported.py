@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.model import limits
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.model.draws import Draws, text_sizes
+from clippool.model.draws import Draws, Sent, Stage, text_sizes
 from clippool.model.provenance import token_of, worker_of
 from clippool.model.rollouts import Layout
 from clippool.model.rows import Rows
@@ -12,9 +12,10 @@ from clippool.model.spec import Spec
 from clippool.model.text_spans import gather_text
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.protocol.reports.drawn_fold import runner_numbers
-from clippool.protocol.reports.draws.sent import has_sent
+from clippool.protocol.reports.draws.sent import has_sent, have_flag, listed_losses
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.reruns import Failed
+from clippool.protocol.reports.sent_losses import are_plain
 from clippool.protocol.reports.values import CONFLICTING, Reports
 from clippool.wire.rollouts import LOST_LAYOUT, NOBODY, PAGE_ROLLOUTS, RolloutColumns, counted_layout
 
@@ -24,13 +25,20 @@ MAX_PAGE_BYTES = 8 * 2**20  # of draws, unless one rollout has more
 def columns_of(spec: Spec, reports: Reports, failed: Failed, first: int, end: int) -> RolloutColumns:
     """Of the rollouts from `first` on, up to `end` at most. They are those of `listing_of`."""
     draws = reports.draws.between(first, end)
-    if reports.rows or failed or not draws.rows or has_sent(draws):
+    if reports.rows or failed or not draws.rows or (has_sent(draws) and not _tell_all(spec, draws)):
         end = min(end, first + PAGE_ROLLOUTS)
         return _of_listing(listing_of(spec, reports, failed, first, end), end)
     if draws.size_bytes > MAX_PAGE_BYTES:
         end = max(int(next(draws.slices(MAX_PAGE_BYTES)).array["rollout"][-1]), first + 1)
         draws = draws.between(first, end)
     return _of_draws(spec, draws, end)
+
+
+def _tell_all(spec: Spec, draws: Draws) -> bool:
+    """Whether all these are sent scores whose own lists are all of their lost draws."""
+    rows = draws.array
+    are_whole = (rows["stage"] == int(Stage.SCORED)) & ((rows["draw"] == 0) | have_flag(rows, Sent.TOLD))
+    return not (spec.task or spec.seeded) and are_plain(draws) and bool(are_whole.all())
 
 
 def _declared(spec: Spec) -> list[int]:
@@ -54,6 +62,15 @@ def _of_draws(spec: Spec, draws: Draws, end: int) -> RolloutColumns:
         losses["lost_by"][np.array([not name for name in names]).take(losers)] = NOBODY
     for field in "age_s", "cause", "cut_short", "suspect":
         losses[field] = getattr(lost, field)
+    if not spec.task:
+        rows["conflicting"], (counts, listed) = (
+            have_flag(own, Sent.CONFLICTING),
+            listed_losses(draws, counted),
+        )
+        losses = np.zeros(len(listed), LOST_LAYOUT)
+        losses["number"] = numbers = own["rollout"].repeat(counts)
+        losses["rollout"], losses["lost_by"] = numbers % Layout.of(spec).per_shard, NOBODY
+        losses["cause"], losses["age_s"] = listed["cause"], listed["age_s"]
     tokens, teams = [one.token for one in runners], [one.team for one in runners]
     return RolloutColumns(rows.tobytes(), uris, losses.tobytes(), names, tokens, teams, end)
 

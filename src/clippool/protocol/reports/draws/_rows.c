@@ -581,9 +581,7 @@ static uint64_t *slot_of(const Keys *keys, uint64_t key) {
     return keys->slots + at;
 }
 
-static void add_key(Keys *keys, uint64_t key) {
-    if (keys->slots && key && *slot_of(keys, key))
-        return;
+static void add_new_key(Keys *keys, uint64_t key) {
     if (8 * keys->count >= keys->mask) {
         Keys wider = *keys;
         wider.mask = 4 * keys->mask | 255, wider.slots = PyMem_RawCalloc(wider.mask + 1, 8);
@@ -598,6 +596,11 @@ static void add_key(Keys *keys, uint64_t key) {
         *keys = wider;
     }
     *slot_of(keys, key) = key, keys->count += key != 0, keys->has_zero |= !key;
+}
+
+static inline void add_key(Keys *keys, uint64_t key) {
+    if (!(keys->slots && key && *slot_of(keys, key)))
+        add_new_key(keys, key);
 }
 
 /* It frees the set. */
@@ -626,9 +629,9 @@ static inline void put(const Rows *self, Output *out, const Cell *cell, uint32_t
         out->count++, out->text_bytes += size, add_key(&out->runners, cell->runner);
         return;
     }
-    Row row = row_of(cell, rollout, draw, out->with_ages);
-    row.uri_bytes = uri_bytes, row.trace_bytes = trace_bytes, row.suspect |= flags;
-    memcpy(out->rows + --out->count * sizeof row, &row, sizeof row);
+    Row *row = (Row *)out->rows + --out->count;
+    *row = row_of(cell, rollout, draw, out->with_ages);
+    row->uri_bytes = uri_bytes, row->trace_bytes = trace_bytes, row->suspect = cell->suspect | flags;
     char *scores = out->scores + out->count * score_bytes(self);
     self->metrics == 1 ? memcpy(scores, cell->scores, 8) : memcpy(scores, cell->scores, score_bytes(self)); /* the first is no call */
     if (size)
@@ -677,7 +680,10 @@ static int walk(const Rows *self, Output *out, const char *numbers, const char *
         }
         if (wanted & FIRST && marks & STAGE)
             put(self, out, first_of(self, rollout), rollout, 0, 0);
-        if (wanted & SENT && self->sent_marks)
+        int sent = wanted & SENT && self->sent_marks ? self->sent_marks[rollout] & (IN_FIRST | LINKED) : 0;
+        if (sent == IN_FIRST) /* as most are */
+            put(self, out, first_of(self, rollout), rollout, 0, 0);
+        else if (sent)
             put_sent(self, out, rollout);
     }
     if (unlocked)

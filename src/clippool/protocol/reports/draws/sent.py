@@ -152,11 +152,14 @@ def listed_losses(draws: Draws, places: Ints) -> tuple[Ints, NDArray[np.void]]:
     """How many lost draws the trace of each of these sent rows lists, and all of those as LOSS."""
     rows = draws.array
     sizes = rows["trace_bytes"][places].astype(np.intp)
-    if not sizes.any():
+    if not len(at := sizes.astype(bool).nonzero()[0]):
         return sizes, np.zeros(0, LOSS)
-    sizes -= _detail(draws.metrics).itemsize * (rows["suspect"][places] & int(Sent.DETAILED) > 0)
-    ends = text_sizes(rows).cumsum().take(places)
-    return sizes // LOSS.itemsize, np.frombuffer(gather_text(draws.text, ends - sizes, sizes), LOSS)
+    places = places.take(at)
+    own = sizes.take(at) - _detail(draws.metrics).itemsize * (
+        rows["suspect"][places] & int(Sent.DETAILED) > 0
+    )
+    ends, sizes[at] = text_sizes(rows).cumsum().take(places), own // LOSS.itemsize
+    return sizes, np.frombuffer(gather_text(draws.text, ends - own, own), LOSS)
 
 
 def as_packed(layout: Layout, draws: Draws, *, with_uris: bool = True) -> Reports:
