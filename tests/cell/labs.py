@@ -15,7 +15,7 @@ from clippool.model.report import summarize
 from clippool.wire.fleet import Happened
 from tests.cell.evaluations import result_of
 from tests.cell.fleet import Run
-from tests.cell.world import World
+from tests.cell.forms import Forms
 
 ZONES, NOTICE = 8, 0.2
 
@@ -63,7 +63,7 @@ class Lab:
 class _Run:
     def __init__(self, lab, seed):
         self.lab, self.random, self.faults = lab, Random(seed), Random(-seed - 1)
-        self.world = world = World(self._draw, seed, is_checked=False, turn_s=lab.turn_s)
+        self.world = world = Forms(self._draw, seed, is_checked=False, turn_s=lab.turn_s)
         self.machines = [
             world.worker(slots, slowness=lab.slowness if at < lab.slow else 1, form=lab.form)
             for at, slots in enumerate(lab.slots)

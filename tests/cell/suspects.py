@@ -1,13 +1,16 @@
 """A stream of jobs on a fleet whose first few workers may score wrongly, in virtual time."""
 
 import math
+from collections import Counter
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple
 
+import numpy as np
+
 from clippool.cell.trials import FIRST_REPLAY
 from tests.cell.fleet import Run
-from tests.cell.world import World
+from tests.cell.forms import Forms
 
 # Each gives one task's pass rate.
 TASKS = {
@@ -50,7 +53,7 @@ class Faulty:
 
     def run(self, seed=0):
         random, self.rates, self.false = Random(seed), {}, set()
-        self.world = world = World(self._draw, seed, is_checked=False, turn_s=min(self.draw_s / 10, 0.2))
+        self.world = world = Forms(self._draw, seed, is_checked=False, turn_s=min(self.draw_s / 10, 0.2))
         for at, slots in enumerate(self.slots):
             world.worker(slots, str(at), slowness=1 / self.speeds[at % len(self.speeds)], form=self.form)
         world.run(1)
@@ -91,10 +94,6 @@ class Faulty:
             len(world.starts),
         )
 
-    @property
-    def convicted(self):
-        return sorted(int(verdict.worker) for verdict, _ in self.world.convictions)
-
     def _is_broken(self, held, now):
         return (
             int(held.worker.info.name) < self.broken
@@ -122,3 +121,93 @@ class Faulty:
     def _move(self):
         self.world.new_leader()
         self.world.at(self.world.now + self.moves_every_s, self._move)
+
+
+def convicted(world):
+    return sorted(int(verdict.worker) for verdict, _ in world.convictions)
+
+
+def counted_workers(world, *jobs):
+    jobs = jobs or world.jobs.values()
+    return {int(job.runners[row.runner].name) for job in jobs for row in job.counted().values()}
+
+
+def replays_in(world):
+    return sum(one.draw >= FIRST_REPLAY for one in world.starts)
+
+
+def mean_of(job):
+    return sum(job.scores().values()) / job.size
+
+
+# Each gives the pass rates of one job's shards.
+FAMILIES = {
+    "alike": lambda rng: np.full(200, rng.uniform(0.3, 0.7)),
+    "by task": lambda rng: rng.beta(0.5, 0.5, 200),
+    "rare": lambda rng: np.full(200, 0.005),
+    "skewed": lambda rng: rng.beta(0.3, 4, 200),
+    "groups": lambda rng: np.repeat([0.8, 0.1, 0.5], [187, 10, 3]),
+}
+# Each gives a broken worker's pass rate, from the shard's and the deviation of the job's shards.
+FAULTS = {"zeros": lambda *_: 0, "+1 sd": lambda rate, sd: rate + sd, "x0.7": lambda rate, _: 0.7 * rate}
+
+
+@dataclass
+class Wave:
+    """Jobs of 200 draws, each of which gives the mean of 20 trials. The last workers are the slow ones."""
+
+    workers: int = 40
+    jobs: int = 40
+    family: str = "alike"
+    fault: str = "zeros"
+    broken: int = 0
+    slow: int = 0
+    breaks_at: float = 0
+    mended_at: float = math.inf
+    moves_every_s: float = math.inf
+
+    def start(self):
+        self.world = world = Forms(self._draw, is_checked=False, turn_s=0.25)
+        self.rng, self.sound_shards, self._bad = np.random.default_rng(0), Counter(), []
+        for at in range(self.workers):
+            world.worker(1, str(at), slowness=20 if at >= self.workers - self.slow else 1)
+        world.run(1)
+        groups = (
+            {"easy": [(0, 186)], "hard": [(187, 196)], "few": [(197, 199)]}
+            if self.family == "groups"
+            else None
+        )
+        self.jobs = [world.submit(200, 1, deadline_s=100_000, groups=groups) for _ in range(self.jobs)]
+        self.rates, self.began_at = {job.id: FAMILIES[self.family](self.rng) for job in self.jobs}, world.now
+        world.at(world.now + self.moves_every_s, self._move)
+        return self
+
+    _move = Faulty._move
+
+    def run(self):
+        self.start().world.finish(most_s=5000)
+        return self
+
+    def _draw(self, held, random):
+        rates, worker = self.rates[held.brief.id], int(held.worker.info.name)
+        rate = rates[held.shard]
+        if worker < self.broken and self.breaks_at <= self.world.now - self.began_at < self.mended_at:
+            rate = min(
+                FAULTS[self.fault](rate, math.sqrt(rates.var() + (rates * (1 - rates)).mean() / 20)), 1
+            )
+            self._bad += [held] * (not held.is_trial)
+        else:
+            self.sound_shards[worker] += 1
+        passes = int(self.rng.binomial(20, rate))
+        return Run((passes + 3 * (20 - passes)) / 20 * random.uniform(0.9, 1.1), (passes / 20,))
+
+    @property
+    def delays(self):
+        """For each broken worker, the bad shards that it finished for jobs before its conviction."""
+        caught_at = {verdict.worker: at for verdict, at in reversed(self.world.convictions)}
+        return [
+            sum(one.worker.info.name == name and one.ended_at < caught_at[name] for one in self._bad)
+            if name in caught_at
+            else math.inf
+            for name in map(str, range(self.broken))
+        ]

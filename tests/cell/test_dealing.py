@@ -133,7 +133,7 @@ def test_an_urgent_job_gets_the_next_free_slots(workers, slots):
 def test_max_running_is_never_passed_and_is_used():
     world = World(steady(1))
     workers, job, seen = world.fleet(3), world.submit(30, 1, max_running=5), []
-    world.until(lambda: seen.append(sum(one.running for one in workers)) or len(world.starts) == 20)
+    world.until(lambda: seen.append(sum(one.running for one in workers)) or len(world.starts) >= 20)
     assert max(seen) == 5 and sum(seen) / len(seen) > 4
     assert "max_running" in world.cell.waiting_for(job.token)
 

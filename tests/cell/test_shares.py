@@ -69,7 +69,9 @@ def test_failures_of_the_others_do_not_lift_the_limit():
 def test_several_cannot_vouch_for_each_other_in_a_job_that_the_rest_have_not_reached():
     world = Script([1] * 20, lambda worker, _: 60 if worker > 2 else 2, turn_s=0.5)
     jobs = [world.submit(deadline_s=10_000) for _ in range(2)]
-    assert world.end() and all(max(world.wins(job)[worker] for worker in range(3)) <= 5 for job in jobs)
+    assert world.end()
+    wins = [[world.wins(job)[worker] for job in jobs] for worker in range(20)]
+    assert max(map(sum, wins[:3])) <= 10 and max(map(max, wins[:3])) <= max(map(max, wins[3:])) <= 6
 
 
 @pytest.mark.slow

@@ -163,24 +163,24 @@ class World:
             self.cell.judge.recall(id, job and job.spec, job and job.owner)
 
     def rule(self, subject, verdict):
-        """As the replicas do, it redoes the open jobs in which a barred worker has scored."""
         self.verdicts.pop(subject, None)
         if verdict:
             self.verdicts[subject] = verdict.with_digests()
             self.convictions.append((verdict, self.now))
         self.call("set_verdicts", self.verdicts.values())
         for job in (one for one in self.jobs.values() if verdict and not one.is_closed):
-            barred = barred_from(job.owner, [subject])
-            keys = {
-                key for key, one in job.runners.items() if is_barred(barred, job.owner, one.name, one.team)
-            }
-            if void := {
-                at for at, row in job.rows.items() if row.runner in keys and row.stage == Stage.SCORED
-            }:
-                job.void |= void | {at for at, row in job.rows.items() if row.runner in keys}
-                job.convicted.add(verdict.worker)
-                job.generation, job.over_at = job.generation + 1, None
-                self.load(job)
+            self.enforce(job)
+
+    def enforce(self, job):
+        """As the replicas do, it redoes a job in which a barred worker has scored."""
+        barred = barred_from(job.owner, self.verdicts)
+        keys = {key for key, one in job.runners.items() if is_barred(barred, job.owner, one.name, one.team)}
+        rows = {at: row for at, row in job.rows.items() if row.runner in keys and at not in job.void}
+        if scored := {job.runners[row.runner].name for row in rows.values() if row.stage == Stage.SCORED}:
+            job.void |= rows.keys()
+            job.convicted |= scored
+            job.generation, job.over_at = job.generation + 1, None
+            self.load(job)
 
     def save(self, cell, jobs, number):
         saved = []
@@ -194,6 +194,8 @@ class World:
         if saved:
             self.call("on_saved", np.array([job.token for job in saved], np.uint64), number)
             self.answer()
+        for job in (one for one in saved if one.over_at and self.verdicts):
+            self.enforce(job)
         for job in (one for one in saved if one.over_at and self.closes and one.spec.close != "hold"):
             self.close(job)
 

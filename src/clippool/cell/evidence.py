@@ -2,13 +2,12 @@
 
 A worker's evidence is the CUSUM of what each bet has paid. If it is sound, that reaches h under once in
 exp(h) *units*. A unit is a draw, or the mean of a shard that one run of a shard function drew. Draws are
-ranked within their shards, so hard tasks do not matter. Whole shards are ranked within their groups. Four
+ranked within their shards, so hard tasks do not matter. Whole shards are ranked within their groups. Three
 things would make a sound worker's units unlike the rest:
 
 - A slower worker's quick outcomes come first. So a draw is weighed only once it is *ripe*: so long after its
   start that nearly all draws have ended. A run is ripe once nearly all that were granted before it have
   ended.
-- A lost draw is more often a long one. So a draw is weighed only if its worker lived until it was ripe.
 - A broken worker makes the others look wrong the other way. So the units of a job's two busiest workers are
   thinned, until they cannot set the standard.
 - A team can make its own workers score as it likes. So a worker's account takes only what it wins among those
@@ -22,14 +21,14 @@ import numpy as np
 from clippool.cell import ranks, records
 from clippool.cell.columns import Array, are_first, distinct, where
 from clippool.cell.columns import ranks as places
-from clippool.cell.dealing import are_present
 from clippool.cell.lengths import Running
 from clippool.cell.state import State
-from clippool.cell.tables import ACTIVE, MIN_WORKERS, OPEN
+from clippool.cell.tables import ACTIVE, MIN_WORKERS, OPEN, RESERVED, UNREAD
 from clippool.model.scopes import local_scope, may_testify
 
 FULL_BLOCK, FULL_SHARD = 16, 6  # units of a group, and draws of a shard, that need wait for no more
-LATE_RUNS = 0.03  # the share of a job's workers' open draws that a ripe run may have overtaken
+LATE_RUNS = 0.03  # the share of a job's open runs that a ripe run may have overtaken
+OLD_SLOTS, LONGER = 1 / 8, 4  # the share of a worker's slots that old draws may hold, and how much longer
 _SHARD_BITS = 21
 
 
@@ -53,41 +52,48 @@ class _Units(NamedTuple):
 
 
 def note_old(state: State, running: Running) -> None:
-    """A draw that is ripe and runs on has no score for the test."""
-    draws, old = (
-        state.draws,
-        running.rows.compress(
-            running.age_s
-            >= state.groups.ripe_s.take(running.group) * state.workers.slowness.take(running.worker)
-        ),
-    )
-    is_due = (draws.phase.take(old) == OPEN) & ~draws.is_recorded.take(old)
-    records.keep(state, old.compress(is_due & ~state.workers.runs_shards.take(draws.worker.take(old))))
+    """A draw that is ripe and runs on has no score for the test.
+
+    That would hide a worker whose wrong scores come late. So one that has many such draws is given longer.
+    """
+    draws, workers = state.draws, state.workers
+    ripe_s = state.groups.ripe_s.take(running.group) * workers.slowness.take(running.worker)
+    at = where(running.age_s >= ripe_s)
+    at = at[~(draws.is_recorded[running.rows[at]] | workers.runs_shards[running.worker[at]])]
+    rows, worker = running.rows[at], running.worker[at]
+    is_due = np.bincount(worker).take(worker) <= OLD_SLOTS * workers.slots.take(worker)
+    is_due |= running.age_s[at] >= LONGER * ripe_s[at]
+    workers.weighed_to[:] = np.inf
+    np.minimum.at(workers.weighed_to, worker[~is_due], draws.began[rows[~is_due]])
+    records.keep(state, rows[is_due & (draws.phase[rows] == OPEN)])
 
 
 def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weighed]]:
     """All jobs, or those that are flagged. Returns how many records it read.
 
-    After it has weighed all, no record names a job or a worker that has gone.
+    After it has weighed all, no record names a worker's row that `upkeep` may give back.
     """
     jobs, workers = state.jobs, state.workers
     if not state.records:
         return 0, []
-    state.records = [b"".join(state.records)]
-    kept = np.frombuffer(state.records[0], records.RECORD)
+    state.records = [bytearray().join(state.records)]
+    kept = every = np.frombuffer(state.records[0], records.RECORD)
     if only is not None:
-        kept = kept.compress(only.take(kept["job"]) & (jobs.weighed != jobs.serial).take(kept["job"]))
+        kept = every.take(at := where(only.take(every["job"], mode="clip")))
+        every["token"][at] = 0
     job, worker = kept["job"].astype(np.intp), kept["worker"].astype(np.intp)
-    is_valid = (jobs.serial.take(job) == kept["serial"]) & (jobs.weighed != jobs.serial).take(job)
+    is_valid = (jobs.token.astype(np.uint32).take(job, mode="clip") == kept["token"]) & (kept["token"] > 0)
+    is_valid &= kept["is_first"] | ~_are_whole(state, job := job * is_valid, worker)
+    is_unread = is_valid & (jobs.stage == UNREAD).take(job)
     is_valid &= state.eligibility.allowed[workers.kind.take(worker), jobs.audience.take(job)]
+    is_valid &= (jobs.stage == ACTIVE).take(job)
     has_ended, is_run = (jobs.left == 0).take(job), workers.runs_shards.take(worker)
-    is_valid &= (jobs.stage == ACTIVE).take(job) & (kept["is_first"] | ~_are_whole(state, job, worker))
-    is_ripe = has_ended & (are_present(state).take(worker) | is_run)
-    if not has_ended.all():
+    is_ripe = has_ended.copy()
+    if (is_valid > has_ended).any():
         ripe_s = state.groups.ripe_s.take(state.groups.first.take(job) + kept["group"], mode="clip")
-        is_ripe |= ~is_run & (
-            workers.clock_s.take(worker) - kept["began"] >= ripe_s * workers.slowness.take(worker)
-        )
+        clock_s = np.where(workers.fate > 0, now - workers.offset_s, workers.clock_s).take(worker)
+        latest = np.minimum(clock_s - ripe_s * workers.slowness.take(worker), workers.weighed_to.take(worker))
+        is_ripe |= ~is_run & (kept["began"] < latest)
         if is_run.any():
             is_ripe |= is_run & _are_ripe_runs(state, kept)
     at, units = _units(state, kept, where(is_valid & is_ripe))
@@ -96,14 +102,11 @@ def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weigh
     for code in dict.fromkeys(codes.take(distinct(kind)).tolist()):
         found += _bet(state, units.only(where((codes == code).take(kind))), now)
     if only is None:
-        is_valid &= ~has_ended & ((workers.fate == 0).take(worker) | is_run)
         is_valid[at] = False
-        kept = kept.compress(is_valid)
+        kept = kept.compress(is_valid & ~has_ended | is_unread)
         state.records = [kept.tobytes()] if len(kept) else []
         workers.has_records[:] = False
         workers.has_records[kept["worker"]] = True
-    else:
-        jobs.weighed[only] = jobs.serial[only]
     return len(job), found
 
 
@@ -113,18 +116,30 @@ def _are_whole(state: State, job: Array, worker: Array) -> Array:
 
 
 def _are_ripe_runs(state: State, kept: Array) -> Array:
-    draws, workers, rows = state.draws, state.workers, state.in_phase(OPEN)
-    rows = rows.compress((workers.runs_shards & (workers.slowness == 1)).take(draws.worker.take(rows)))
-    rows = rows.take(np.lexsort((draws.at.take(rows), draws.job.take(rows))))
-    job, frontier = draws.job.take(rows), np.full(state.jobs.capacity, np.inf)
-    is_edge = places(job) == (LATE_RUNS * np.bincount(job)).astype(np.intp).take(job)
-    frontier[job[is_edge]] = draws.at[rows[is_edge]]
-    is_open = np.isin(
-        kept["job"].astype(np.int64) << _SHARD_BITS | kept["shard"],
-        job << _SHARD_BITS | draws.rollout.take(rows) // state.jobs.per_shard.take(job),
+    draws, workers = state.draws, state.workers
+    is_awaited = (workers.runs_shards & (workers.slowness == 1)).take(draws.worker) & (draws.phase == OPEN)
+    rows = where(is_awaited | (draws.phase == RESERVED))
+    job, shard = (
+        draws.job.take(rows),
+        draws.rollout.take(rows) // state.jobs.per_shard.take(draws.job.take(rows)),
     )
-    flags: Array = (kept["granted_at"] < frontier.take(kept["job"])) & ~is_open
-    return flags
+    keys = np.append(kept["job"].clip(max=state.jobs.capacity - 1), job).astype(
+        np.int64
+    ) << _SHARD_BITS | np.append(kept["shard"], shard)
+    shards, whose = np.unique(keys, return_inverse=True)
+    granted_at, is_open = (
+        np.full(len(shards), np.inf),
+        np.bincount(whose[len(kept) :], minlength=len(shards)) > 0,
+    )
+    np.minimum.at(
+        granted_at, whose, np.append(kept["granted_at"], np.where(is_awaited[rows], draws.at[rows], np.inf))
+    )
+    at = where(is_open)
+    at = at[np.lexsort((granted_at[at], shards[at] >> _SHARD_BITS))]
+    job, frontier = shards[at] >> _SHARD_BITS, np.full(state.jobs.capacity, np.inf)
+    is_edge = places(job) == (LATE_RUNS * np.bincount(job)).astype(np.intp).take(job)
+    frontier[job[is_edge]] = granted_at[at[is_edge]]
+    return (~is_open & (granted_at < frontier.take(shards >> _SHARD_BITS))).take(whose[: len(kept)])
 
 
 def _units(state: State, kept: Array, at: Array) -> tuple[Array, _Units]:

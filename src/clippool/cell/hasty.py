@@ -23,6 +23,7 @@ from clippool.model.note import Note
 TOO_FAST, TOO_FAST_FOR_A_LOOK = 8, 3  # a goal's look is too small to expose a quick worker that is wrong
 INSTANT_S = 0.1  # a quicker draw is unlikely to have run its rollout
 NOISE_S = 0.01  # is added to each length
+MAX_DIVISOR = 5  # of those two, in a job with so many rollouts a shard
 MIN_SCORES, MEMORY = 3, 8  # the second is in draws
 ALONE_S = 1.0  # for which an instant worker waits for others, once it has joined
 PAIR_S = 30.0  # for which one waits for the only other, if its scores vary
@@ -33,16 +34,18 @@ def _median(values: Array) -> float:
     return float(np.partition(values, len(values) // 2)[len(values) // 2])
 
 
-def _are_too_fast(own_s: Array, others_s: Array, times: Array | int = TOO_FAST) -> Array:
+def _per_shard(state: State, own: Array | slice) -> Array:
+    return np.minimum(state.jobs.per_shard.take(state.workers.last_job[own]), MAX_DIVISOR)
+
+
+def _are_too_fast(state: State, own: Array, others_s: Array, *, in_looks: bool = True) -> Array:
     """Of two workers either may be the broken one, so the quicker is too fast only if it is instant."""
-    flags: Array = times * (own_s + NOISE_S) < _median(others_s)
-    return flags & (own_s < INSTANT_S) if len(others_s) < MIN_WORKERS else flags
-
-
-def _times(state: State, own: Array) -> Array:
-    return np.where(
-        state.jobs.kept_back.take(state.workers.last_job.take(own)), TOO_FAST_FOR_A_LOOK, TOO_FAST
+    own_s, per_shard = _lengths_s(state).take(own), _per_shard(state, own)
+    in_look = (state.jobs.kept_back.take(state.workers.last_job.take(own)) > 0) & in_looks
+    flags = np.where(in_look, TOO_FAST_FOR_A_LOOK, TOO_FAST) * (own_s + NOISE_S / per_shard) < _median(
+        others_s
     )
+    return flags & (own_s * per_shard < INSTANT_S) if len(others_s) < MIN_WORKERS else flags
 
 
 def _lengths_s(state: State) -> Array:
@@ -63,11 +66,11 @@ def hold_back(state: State, now: float) -> None:
     )
     usual_s = workers.usual_s.take(own)
     usual_s += (workers.last_s.take(own) - usual_s) * news / np.maximum(np.minimum(scored, news + MEMORY), 1)
-    is_instant = (lengths_s < INSTANT_S) & ((scored > 0) | is_shown)
+    is_instant = (lengths_s * _per_shard(state, own) < INSTANT_S) & ((scored > 0) | is_shown)
     if len(own) < 2:
         is_fast = is_instant & (now < workers.joined_at[own] + ALONE_S)
     elif 2 * np.count_nonzero(scored) > len(own):
-        is_fast = _are_too_fast(lengths_s, np.where(scored > 0, usual_s, np.inf), _times(state, own))
+        is_fast = _are_too_fast(state, own, np.where(scored > 0, usual_s, np.inf))
         is_fast &= is_instant | (scored >= MIN_SCORES)
         if is_shown.any() and not is_shown.all():
             state.accounts.is_hasty[workers.account[own[~is_fast & (scored > 0)]]] = False
@@ -129,9 +132,9 @@ def review(state: State, running: Running) -> None:
         if len(seen) < 2:
             continue
         least_s, most_s = (np.where(has_scored, workers.usual_s, one)[seen] for one in (oldest_s, np.inf))
-        is_shown[workers.account[own[_are_too_fast(lengths_s[own], least_s)]]] = True
+        is_shown[workers.account[own[_are_too_fast(state, own, least_s, in_looks=False)]]] = True
         is_hasty = is_shown[workers.account[own]]
-        workers.is_vouched_for[own] = ~(is_hasty | _are_too_fast(lengths_s[own], most_s, _times(state, own)))
+        workers.is_vouched_for[own] = ~(is_hasty | _are_too_fast(state, own, most_s))
         if is_hasty.any():  # what it finished before it was held back would make all the others look slow
             groups = state.groups.rows_of(np.array([last]))
             state.groups.finished[groups, : bins_of(2 * lengths_s[own[is_hasty]]).max() + 1] = 0
@@ -142,7 +145,7 @@ def name_unvouched(state: State, are_due: Array) -> None:
     jobs, workers, lengths_s = state.jobs, state.workers, _lengths_s(state)
     others = where(are_present(state) & ~workers.is_failing & ((workers.busy > 0) | (workers.ends > 0)))
     goes_on = (workers.scored > 0) & (workers.allowance == np.inf)
-    is_instant = np.maximum(lengths_s, workers.last_s) < INSTANT_S
+    is_instant = np.maximum(lengths_s, workers.last_s) * _per_shard(state, slice(None)) < INSTANT_S
     is_named = is_instant & state.accounts.is_hasty.take(workers.account)
     if len(others) > 1:
         has_slowed = (workers.last_s[others] > 3 * INSTANT_S) | (workers.scored[others] == 0)

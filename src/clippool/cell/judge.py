@@ -10,16 +10,18 @@ No job is held past half of its deadline.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 import numpy as np
 
 from clippool.cell import evidence, hasty, ranks
 from clippool.cell.columns import Array, totals, where
-from clippool.cell.dealing import are_present
+from clippool.cell.dealing import MISSED_S, are_present
 from clippool.cell.lengths import Running
 from clippool.cell.probation import FIRST_WAIT_S, Probation
-from clippool.cell.replays import Replays, exhibit_of
+from clippool.cell.replays import CONTROLS, Replays, exhibit_of
 from clippool.cell.silence import LEASE_S
 from clippool.cell.state import State
 from clippool.cell.tables import ACTIVE, JOB_MARKS, MIN_WORKERS
@@ -28,14 +30,26 @@ from clippool.model.scopes import is_local, may_testify, owner_in, team_in
 from clippool.model.spec import Spec
 
 CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
-SUSPECTED = 6.0  # and the log of a fleet's size, less that of the replays that one of its units is worth
+# The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
+SUSPECTED, LEAST_SUSPECTED = 6.0, 3.0
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
 ALARMS, SOUND_TAIL = np.log([300, 3_000, 30_000]), 8  # a sound worker is past x under 8 / exp(x) of the time
 BUDGET, MAX_CREDIT = 0.005, 1_000  # replays for each draw that counts, and how many may be saved up or owed
-MAX_PROBATIONS = 8  # at once
+MAX_PROBATIONS, MAX_PROBATION_CREDIT = (
+    8,
+    100,
+)  # the first is at once. They have a budget of their own, in units
+FREE_DRAWS = 20  # for so many of a suspect's draws, a job waits for others to bring evidence, with no replays
 WEIGH_S_PER_RECORD = 1e-5
+
+
+class _Check(NamedTuple):
+    replays: Replays
+    page: int
+    token: int  # of the held job that it replays
+    first_level: float
 
 
 class Judge:
@@ -45,8 +59,9 @@ class Judge:
         self.pauses = 0  # while the driver has any, every job is held
         self.probations: dict[Subject, Probation] = {}
         self.avoided: Mapping[str, frozenset[str]] = {}  # as `record.doubts.Doubts` has them
-        self._checks: dict[int, tuple[Replays, int, int]] = {}  # by account. Each has a page and a held job
-        self._credit, self._stored = float(MAX_CREDIT), (0.0, 0.0, 0.0)
+        self._checks: dict[int, _Check] = {}  # by account
+        self._credit, self._probation_credit = float(MAX_CREDIT), float(MAX_PROBATION_CREDIT)
+        self._stored = 0.0, 0.0, 0.0
 
     def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         """All that hold. A barred worker gets no more draws, and those that it has are lost."""
@@ -54,7 +69,9 @@ class Judge:
         state.eligibility.set_verdicts([*verdicts, *filter(None, dict(self.found).values())])
         holding = state.eligibility.verdicts
         for subject in (known.keys() ^ holding.keys()) & state.accounts.rows.keys():
-            state.accounts.clear(state.accounts.rows[subject])
+            state.accounts.clear(account := state.accounts.rows[subject])
+            if check := self._checks.pop(account, None):
+                check.replays.end(state)
         for subject, probation in list(self.probations.items()):
             if not (verdict := holding.get(subject)) or verdict.exhibit != probation.verdict.exhibit:
                 self._end_probation(subject)
@@ -103,11 +120,15 @@ class Judge:
 
     def are_suspects(self) -> Array:
         """By account."""
-        accounts = self._state.accounts
-        least = SUSPECTED + np.log(max(self._state.workers.count, 1) / accounts.unit)
-        least = np.maximum(least, accounts.checked + CLEARED)
-        flags: Array = accounts.level >= np.maximum(least, ALARMS[0])
-        return flags
+        accounts, workers = self._state.accounts, self._state.workers
+        least = np.full(accounts.capacity, SUSPECTED + math.log(max(workers.count, 1)))
+        if len(high := where((accounts.level >= LEAST_SUSPECTED) & (accounts.unit > 1))):
+            forms = {(one.name, one.team): one.form for one in workers.info[workers.kind > 0]}
+            is_cheap = [
+                forms.get((name, team_in(scope))) == "generator" for name, scope in accounts.subject[high]
+            ]
+            least[high] -= np.log(accounts.unit[high]) * is_cheap
+        return accounts.level >= np.maximum(least, np.maximum(accounts.checked + CLEARED, LEAST_SUSPECTED))
 
     def review(self, running: Running, now: float) -> bool:
         """Returns whether it weighed every job."""
@@ -122,7 +143,8 @@ class Judge:
             suspects = {name for name, _ in state.accounts.subject[self.are_suspects()]}
             state.eligibility.avoid(self.avoided, suspects, are_present(state))
         for account in list(self._checks):
-            self._check(account, now)
+            if account in self._checks:
+                self._check(account, now)
         if self.probations:
             self._try_convicts(now)
         return is_due
@@ -133,14 +155,22 @@ class Judge:
         if not (has_ended := (jobs.left == 0) & (jobs.stage == ACTIVE) & ~jobs.is_over).any():
             return
         if (is_new := has_ended & (jobs.weighed != jobs.serial)).any():
+            jobs.weighed[is_new] = jobs.serial[is_new]
             self._weigh(is_new, now)
             hasty.name_unvouched(state, is_new)
         elif not is_reviewed:
             return
+        is_unworked = jobs.was_begun & (jobs.scored_at < state.began_at)
         may_wait = has_ended & (now < jobs.ends_at - jobs.deadline_s / 2)
-        jobs.is_held[:] = may_wait & (bool(self.found or self.pauses) | self._await_evidence(supply))
+        is_dealt = (supply > 0) & (jobs.busy > 0) if len(supply) == jobs.capacity else jobs.busy < 0
+        has_work = totals(jobs.owner, is_dealt, len(state.eligibility.owners) + 1).take(jobs.owner) > 0
+        jobs.is_held[:] = may_wait & (bool(self.found or self.pauses) | has_work & self._lack_evidence())
+        if now < state.began_at + MISSED_S and np.count_nonzero(state.accounts.units) >= MIN_WORKERS:
+            jobs.is_held |= (
+                may_wait & is_unworked
+            )  # an earlier leader may have held it, for workers yet to call
         for account in where(self.are_suspects()).tolist():
-            jobs.is_held |= self._await_check(account, may_wait, now)
+            jobs.is_held |= self._await_check(account, may_wait, has_work, now)
 
     def _level(self) -> float:
         return CONVICTED + math.log(max(self._state.workers.count / USUAL_WORKERS, 1))
@@ -150,14 +180,17 @@ class Judge:
         accounts = self._state.accounts
         count, weighed = evidence.weigh(self._state, only, now)
         self._credit = min(self._credit + BUDGET * sum(one.draws for one in weighed), MAX_CREDIT)
+        units = sum(len(one.job) for one in weighed)
+        self._probation_credit = min(self._probation_credit + BUDGET * units, MAX_PROBATION_CREDIT)
         guilty = where(accounts.level >= self._level())
         for account in guilty[(-accounts.level[guilty]).argsort()].tolist():
             shown = [
                 (one.job[at], one.group[at]) for one in weighed for at in where(one.account == account)[:1000]
             ]
-            if shown and accounts.level[account] >= self._level():
-                job, group = max(set(shown), key=shown.count)
-                self._convict(account, *accounts.best(account), job, group, now)
+            page, bet = accounts.best(account)
+            counts = Counter(one for one in shown if page in self._state.jobs.pages[one[0]])
+            if counts and accounts.level[account] >= self._level():
+                self._convict(account, page, bet, *counts.most_common(1)[0][0], now)
         return count
 
     def _convict(self, account: int, page: int, bet: int, job: int, group: int, now: float) -> None:
@@ -168,7 +201,7 @@ class Judge:
         invited = are_present(state) & eligibility.invited(job, state.jobs.terms[job].versions)[workers.kind]
         left = invited & eligibility.allowed[workers.kind, state.jobs.audience[job]]
         left &= workers.account != accounts.rows.get((name, team_in(scope)), 0)
-        if 2 * np.count_nonzero(left) <= np.count_nonzero(invited) or page not in state.jobs.pages[job]:
+        if 2 * np.count_nonzero(left) <= np.count_nonzero(invited):
             return
         accounts.evidence[:, page, :, -ranks.WAYS[bet] == ranks.WAYS] = 0
         accounts.relevel(np.arange(accounts.capacity))
@@ -187,20 +220,21 @@ class Judge:
         self.found.append(((name, scope), verdict))
         self.set_verdicts(eligibility.verdicts.values(), now)
 
-    def _await_evidence(self, supply: Array) -> Array:
+    def _lack_evidence(self) -> Array:
         """By job. The fault that n units a worker would show shrinks with sqrt(n), as a job's error does."""
         state, jobs, accounts = self._state, self._state.jobs, self._state.accounts
         own = state.workers.account[are_present(state)]
-        if len(own) < MIN_WORKERS or len(supply) != jobs.capacity:
+        if len(own) < MIN_WORKERS:
             return np.zeros(jobs.capacity, bool)
         expected = len(own) * SOUND_TAIL / np.exp(ALARMS)
-        is_alarming = ((accounts.level[:, None] > ALARMS).sum(0) > expected + 3 * expected**0.5 + 0.5).any()
+        levels = (
+            accounts.evidence[own][:, np.unique(jobs.pages[jobs.pages >= 0])].min(2).max((1, 2), initial=0)
+        )
+        is_alarming = ((levels[:, None] > ALARMS).sum(0) > expected + 3 * expected**0.5 + 0.5).any()
         needed = np.minimum(jobs.size / accounts.unit[own].mean() / 2, RECORD_UNITS)
-        has_work = totals(jobs.owner, (supply > 0) & (jobs.busy > 0), len(state.eligibility.owners) + 1)
-        flags: Array = (has_work[jobs.owner] > 0) & (is_alarming | (accounts.units.sum() < needed * len(own)))
-        return flags
+        return is_alarming | (accounts.units.sum() < needed * len(own))
 
-    def _await_check(self, account: int, may_wait: Array, now: float) -> Array:
+    def _await_check(self, account: int, may_wait: Array, has_work: Array, now: float) -> Array:
         """By job. It begins the check, if that can be done."""
         state, jobs, workers, accounts = (
             self._state,
@@ -216,50 +250,64 @@ class Judge:
         is_moved: Array = may_wait & (
             share * shift * np.sqrt(jobs.size / accounts.unit[account]) >= MIN_SHIFT
         )
+        is_moved &= allowed[workers.kind[worker], jobs.audience]
         is_moved &= (
-            allowed[workers.kind[worker], jobs.audience]
-            & workers.has_scored[worker, np.arange(jobs.capacity) % JOB_MARKS]
+            workers.has_scored[worker, np.arange(jobs.capacity) % JOB_MARKS]
+            | jobs.was_begun
+            | (jobs.generation > 0)
         )
-        is_moved &= jobs.may_hedge & (jobs.pages == page).any(1)
+        is_moved &= (jobs.pages == page).any(1)
         if is_local(scope):
             is_moved &= jobs.owner == state.eligibility.owners.get(owner_in(scope), -1)
-        if account not in self._checks and self._credit > 0 and is_moved.any():
+        is_free = is_moved & has_work & (now < jobs.scored_at + FREE_DRAWS * workers.usual_s[worker])
+        is_moved &= jobs.may_hedge
+        if account not in self._checks and self._credit > 0 and (is_moved > is_free).any():
             job = where(is_moved)[jobs.size[is_moved].argmax()].item()
             spec, metric = jobs.spec[job], jobs.pages[job].tolist().index(page)
             exhibit = exhibit_of(state, job, state.random.choice(spec.group_index()))
             replays = Replays(exhibit, spec, jobs.terms[job].owner, metric, scope, False)
-            if replays.begin(state, worker, job, now):
-                self._checks[account] = replays, page, jobs.token.item(job)
-        return is_moved & (account in self._checks)
+            if len(replays.controls(state, job, worker)) >= CONTROLS:
+                self._checks[account] = _Check(
+                    replays, page, jobs.token.item(job), accounts.level.item(account)
+                )
+        return is_free | is_moved & (account in self._checks)
 
     def _check(self, account: int, now: float) -> None:
-        """A control may turn out to be the broken one."""
-        state, accounts, (replays, page, token) = self._state, self._state.accounts, self._checks[account]
+        state, accounts, (replays, _, token, _) = self._state, self._state.accounts, self._checks[account]
         job, worker = state.job_rows.get(token, 0), self._worker_of(accounts.subject[account])
-        if state.jobs.is_held[job] and state.jobs.stage[job] == ACTIVE and accounts.level[account] and worker:
-            self._credit -= (granted := replays.advance(state, now))
-            if granted:
-                state.journal.count_runs(np.array([job]), granted)
+        if state.jobs.is_held[job] and state.jobs.stage[job] == ACTIVE and worker:
+            if not replays.job and self._may_go_on(account, job, worker, now):
+                replays.begin(state, worker, job, now)
             if replays.job:
+                if granted := replays.advance(state, now):
+                    self._credit -= granted
+                    state.journal.count_runs(np.array([job]), granted)
                 return
-            own, teams = state.workers.account[worker], [accounts.subject[one][1] for one in replays.won]
-            sums = {
-                account if one == own else one: won + accounts.evidence[account if one == own else one, page]
-                for one, won in replays.won.items()
-                if one == own or all(may_testify(team, accounts.subject[one][1]) for team in teams)
-            }
-            levels = {one: own.min(0).max() for one, own in sums.items()}
-            if levels and levels[worst := max(levels, key=levels.__getitem__)] >= self._level():
-                group = replays.spec.group_index()[replays.exhibit.shards[0]]
-                self._convict(worst, page, int(sums[worst].min(0).argmax()), job, group, now)
-                self._credit += replays.sets * 3
-            elif levels.get(account, 0) > accounts.level[account] - CLEARED:
-                may_go_on = replays.sets < MAX_SETS and self._credit > -MAX_CREDIT
-                if may_go_on and replays.begin(state, worker, job, now):
-                    return
             accounts.checked[account] = accounts.level[account]
         replays.end(state)
-        del self._checks[account]
+        self._checks.pop(account, None)
+
+    def _may_go_on(self, account: int, job: int, worker: int, now: float) -> bool:
+        """Between a check's batches. It convicts the worst, who may turn out to be a control."""
+        accounts, (replays, page, _, first_level) = self._state.accounts, self._checks[account]
+        own, teams = self._state.workers.account[worker], [accounts.subject[one][1] for one in replays.won]
+        sums = {account: replays.won.get(own, 0) + accounts.evidence[account, page]}
+        for one, won in replays.won.items():
+            if one != own and all(may_testify(team, accounts.subject[one][1]) for team in teams):
+                sums[one] = won + accounts.evidence[one, page]
+        levels = {one: total.min(0).max() for one, total in sums.items()}
+        if levels[worst := max(levels, key=levels.__getitem__)] >= self._level():
+            group = replays.spec.group_index()[replays.exhibit.shards[0]]
+            self._convict(worst, page, int(sums[worst].min(0).argmax()), job, group, now)
+            self._credit += replays.sets * (1 + CONTROLS)
+            return False
+        for one in (
+            one for one in sums if accounts.unit[one] == 1
+        ):  # a replay is like any other of its units
+            accounts.credit(np.array([one]), np.array([page]), sums[one] - accounts.evidence[one, page])
+            replays.won.pop(own if one == account else one, None)
+        may_pay = replays.sets < MAX_SETS and self._credit > -MAX_CREDIT and not replays.unscored
+        return may_pay and levels[account] > first_level - CLEARED
 
     def _try_convicts(self, now: float) -> None:
         """Only while the task has an open job, which is what a mended worker is wanted for."""
@@ -270,14 +318,14 @@ class Judge:
             if not (replays := probation.replays):
                 continue
             if replays.job:
-                self._credit -= replays.advance(state, now)
+                self._probation_credit -= replays.advance(state, now) / replays.size
                 account = state.accounts.rows.get((subject[0], team_in(subject[1])), 0)
                 if not replays.job and probation.has_passed(account, now):
                     self.found.append((subject, None))
                     probation.replays = None
             elif not (worker := self._worker_of(probation.verdict)):
                 probation.replays, probation.is_recalled = None, False
-            elif is_wanted and (replays.sets or (self._credit > 0 and room > 0)):
+            elif is_wanted and (replays.sets or (self._probation_credit > 0 and room > 0)):
                 room -= not replays.sets
                 if not replays.begin(state, worker, 0, now):
                     probation.replays, probation.is_recalled = None, False

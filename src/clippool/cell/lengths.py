@@ -36,7 +36,7 @@ class Running(NamedTuple):
 def bins_of(seconds: Array) -> Array:
     """
     >>> bins_of(np.array([0, 1, 2, 1e9], np.float32)).tolist()
-    [0, 20, 24, 87]
+    [0, 32, 36, 99]
     """
     octaves = np.log2(np.maximum(seconds, _LEAST_S)) - LEAST_OCTAVE
     bins: Array = np.minimum((octaves * BINS_AN_OCTAVE).astype(np.intp), BINS - 1)

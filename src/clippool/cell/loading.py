@@ -123,7 +123,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.cleanup_s[job] = spec.cleanup_s or DEFAULT_CLEANUP_S
     jobs.has_range[job], jobs.may_hedge[job] = bool(spec.first_range), spec.redundancy != "none"
     jobs.unvouched[job], jobs.is_held[job] = 0, False
-    records.judge_on(state, job)
+    records.judge_on(state, job, bool(loaded.sample.rows))
     jobs.on_error[job] = _packed(spec, on_error)
     jobs.on_timeout[job] = _packed(spec, _by_name(spec, spec.score_on_timeout))
 
@@ -186,7 +186,7 @@ def _read_draws(state: State, job: int, loaded: Loaded, begun: Array, group_of: 
     draws.deaths[rows], draws.has_failed[rows] = np.minimum(deaths[own], 2), failures[own] > 0
     draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
     draws.phase[listed], draws.age[listed] = LISTED, loaded.ages_s[opened]
-    draws.is_recorded[listed] = True  # the quick ones that began with them are not
+    draws.is_recorded[listed] = state.jobs.was_begun[job]  # then the quick ones beside them have no records
     draws.rerun[listed] = following[: len(opened)]
     for name in "draw", "session", "generation":
         getattr(draws, name)[listed] = table[name][opened]

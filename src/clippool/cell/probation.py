@@ -8,13 +8,16 @@ loses.
 import math
 from dataclasses import dataclass
 
-from clippool.cell.ranks import BETS
+import numpy as np
+
+from clippool.cell.ranks import BETS, TILTS
 from clippool.cell.replays import Replays, params_digest
 from clippool.model.fleet import Verdict, name_among
 from clippool.model.spec import Spec
 
 FIRST_WAIT_S, MAX_WAIT_S = 10.0, 3600.0
 PASS_AT, FAIL_AT = -math.log(10_000), math.log(20)  # a broken worker passes about one round in 10,000
+TIE = 0.05  # is lost for each set of a batch whose scores are all the same
 MIN_SETS, MAX_SETS = 20, 1_000
 
 
@@ -41,7 +44,12 @@ class Probation:
         """Call it after each batch. A round that fails is tried again after twice as long."""
         if not (replays := self.replays):
             return False
-        won = replays.won[account][:, self.verdict.bet % BETS].max() if account in replays.won else 0
+        bet = self.verdict.bet % BETS
+        if bet < len(
+            TILTS
+        ):  # the bet that won most may have been too bold, and a broken worker can lose that
+            bet = int(abs(TILTS - np.clip(TILTS[bet] / 1.9, -1, 1)).argmin())
+        won = (replays.won[account][:, bet].max() if account in replays.won else 0) - TIE * replays.tied
         if won >= FAIL_AT or replays.unscored or replays.sets >= MAX_SETS:
             self.wait_s = min(2 * self.wait_s, MAX_WAIT_S)
             self.opens_at, self.is_recalled, self.replays = now + self.wait_s, False, None

@@ -14,7 +14,7 @@ RECORD = np.dtype(
         ("granted_at", np.float64),
         ("score", np.float64),  # NaN if it has none
         ("job", np.int32),
-        ("serial", np.uint32),  # of its job's `add`
+        ("token", np.uint32),  # the last bits of its job's, or 0 once it is weighed
         ("worker", np.int32),
         ("shard", np.int32),
         ("group", np.int16),
@@ -24,9 +24,10 @@ RECORD = np.dtype(
 )
 
 
-def judge_on(state: State, job: int) -> None:
+def judge_on(state: State, job: int, has_scores: bool) -> None:
     """Give a page to the job's first metric, and to those that are marked `judge`."""
     pages, metrics = state.jobs.pages, state.jobs.spec[job].metrics or {"": None}
+    state.jobs.was_begun[job] |= has_scores and (pages[job] < 0).all()
     pages[job] = -1
     for at, (name, metric) in enumerate(metrics.items()):
         if not at or metric.judge:
@@ -42,7 +43,7 @@ def keep(state: State, rows: Array, values: Array | None = None) -> None:
     draws.is_recorded[rows], records, metrics = True, np.empty(len(at), RECORD), jobs.metrics.take(job)
     records["score"] = math.nan if values is None else values.take((metrics.cumsum() - metrics)[at] + metric)
     rows, job = rows.take(at), job.take(at)
-    records["job"], records["serial"], records["metric"] = job, jobs.serial.take(job), metric
+    records["job"], records["token"], records["metric"] = job, jobs.token.take(job), metric
     records["began"], records["granted_at"] = draws.began.take(rows), draws.at.take(rows)
     records["worker"], records["group"] = draws.worker.take(rows), draws.group.take(rows)
     records["shard"] = draws.rollout.take(rows) // jobs.per_shard.take(job)

@@ -50,12 +50,13 @@ class Replays:
     scope: str | None  # for which the controls must be witnesses
     is_probation: bool
     sets: int = 0
+    tied: int = 0  # sets, in batches whose scores were all the same
     unscored: int = 0  # batches in a row in which the tested worker gave no score
     won: dict[int, Array] = field(default_factory=dict)  # by account, as `ranks.winnings`
 
     job: int = 0  # of the batch that is running
     _worker: int = 0
-    _size: int = 1  # in rollouts, of each replay
+    size: int = 1  # in rollouts, of each replay
     _firsts: list[int] = field(default_factory=list)
     _waiting: list[tuple[int, int]] = field(default_factory=list)  # a worker, and a first rollout
     _sets: list[tuple[int, int]] = field(default_factory=list)  # likewise, with the controls
@@ -84,10 +85,13 @@ class Replays:
         if not is_invited or len(self.controls(state, job, worker)) < CONTROLS:
             self.end(state)
             return False
-        per_shard, runs_shards = jobs.per_shard.item(job), state.workers.runs_shards[worker]
-        self._worker, self._size = worker, per_shard if runs_shards and self.is_probation else 1
+        per_shard, form = jobs.per_shard.item(job), state.workers.info[worker].form
+        is_whole = form == "list" or (form == "generator" and self.is_probation)  # as the bet's units were
+        self._worker, self.size = worker, per_shard if is_whole else 1
         count = (
-            MIN_BATCH if self.is_probation else min(max(state.workers.slots[worker], MIN_BATCH), MAX_BATCH)
+            MIN_BATCH
+            if self.is_probation
+            else min(max(state.workers.slots[worker], MIN_BATCH // 2), MAX_BATCH)
         )
         # A shard function reaches a rollout only through the earlier ones.
         firsts = np.array(self.exhibit.shards)[:, None] * per_shard
@@ -131,8 +135,8 @@ class Replays:
         for worker, first in self._waiting[:room]:
             if state.workers.is_linked[worker]:
                 number = trials.FIRST_REPLAY + int(state.random.integers(trials.FIRST_TRIAL // 4))
-                trials.grant(state, self.job, worker, first + np.arange(self._size), number, now)
-                self._granted += self._size
+                trials.grant(state, self.job, worker, first + np.arange(self.size), number, now)
+                self._granted += self.size
         del self._waiting[:room]
         return self._granted - before
 
@@ -141,7 +145,7 @@ class Replays:
         found = defaultdict[tuple[int, int], list[float]](list)
         for worker, rollout, given in state.replayed.get(self.job, ()):
             score = scores.values_of([given]).item(self.metric) if given else math.nan
-            found[worker, rollout - rollout % self._size].append(score)
+            found[worker, rollout - rollout % self.size].append(score)
         return {key: sum(own) / len(own) for key, own in found.items()}
 
     def _queue_controls(self, state: State, now: float) -> None:
@@ -170,7 +174,9 @@ class Replays:
         ends = state.moments.low[place], state.moments.high[place]
         least, most = (0, 1) if np.isin(values[~np.isnan(values)], (0, 1)).all() else ends
         accounts, whose = np.unique(self._accounts, return_inverse=True)
-        _, block = np.unique(first, return_inverse=True)
+        # With the same seed a mended worker may score just like its controls, and must lose by that.
+        block = np.unique(first, return_inverse=True)[1] * (not self.is_probation)
+        self.tied += len(self._firsts) * bool(np.ptp(values) == 0)
         won = ranks.winnings(block, values, least + 0.0 * block, most + 0.0 * block, whose, len(accounts))
         for account, own in zip(accounts.tolist(), won, strict=True):
             self.won[account] = self.won.get(account, 0) + own

@@ -24,6 +24,7 @@ LEAST_FINISHED = 0.2  # is added to O, since no slowness explains a worker that 
 LIKE_DRAWS = 16  # the weight of the other odd workers' finished draws, in a worker's slowness
 MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
 PAUSE_S = 1.0  # a busy machine can hold up all its draws for this long, which shows nothing of its speed
+PAUSES = 3
 MEMORY_SLOTS, MEMORY_DRAWS = 2, 16  # a worker's finished draws fade over so many for each slot, and more
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 
@@ -35,8 +36,10 @@ def hazards(state: State, groups: Array, bins: Array) -> Array:
     return np.minimum(found, MAX_HAZARD)
 
 
-def _excused(state: State, groups: Array, seconds: Array) -> Array:
-    return hazards(state, groups, bins_of(seconds - np.float32(PAUSE_S)))
+def _excused(state: State, worker: Array, groups: Array, seconds: Array) -> Array:
+    """A pause explains no lateness that goes on for several times as long."""
+    pause_s = (PAUSES * PAUSE_S - state.workers.late_s).clip(0, PAUSE_S).astype(np.float32)
+    return hazards(state, groups, bins_of(seconds - pause_s.take(worker)))
 
 
 def note_ended(state: State, worker: Array, groups: Array, seconds: Array, *, is_finished: bool) -> None:
@@ -49,9 +52,13 @@ def note_ended(state: State, worker: Array, groups: Array, seconds: Array, *, is
     kept = np.exp(-counts / (MEMORY_SLOTS * workers.slots.take(own) + MEMORY_DRAWS))
     workers.finished[own] = workers.finished.take(own) * kept + counts
     workers.excused[own] = workers.excused.take(own) * kept + np.bincount(
-        place, _excused(state, groups, seconds)
+        place, _excused(state, worker, groups, seconds)
     )
-    expected = _sums(state, place, groups, bins_of(seconds), len(own))
+    bins, slots = bins_of(seconds), np.maximum(workers.slots.take(own), 1)
+    is_late = hazards(state, groups, bins_of(seconds / SLOW)) > 1
+    workers.late_s[own] *= np.exp(-np.bincount(place, ~is_late) / slots)
+    workers.late_s[own] += np.bincount(place, seconds * is_late) / slots
+    expected = _sums(state, place, groups, bins, len(own))
     workers.expected[own] = workers.expected.take(own, axis=0) * kept[:, None] + expected
 
 
@@ -84,7 +91,7 @@ def review(state: State, running: Running, now: float) -> None:
     is_present, is_slow = are_present(state), workers.slowness > 1
     if 2 * np.count_nonzero(is_slow & is_present) >= np.count_nonzero(is_present):
         clear(state, where(is_slow & is_present))  # they are what the fleet now is
-    each = _excused(state, running.group, running.age_s)
+    each = _excused(state, running.worker, running.group, running.age_s)
     expected: Array = workers.excused + np.bincount(running.worker, each, workers.capacity)
     compared = where(is_present & (workers.slowness == 1) & (expected + workers.finished > 0))
     if len(compared) + np.count_nonzero(is_slow & is_present) >= MIN_WORKERS and len(compared) > 1:
@@ -166,7 +173,7 @@ def clear(state: State, own: Array) -> None:
     """Their draws so far are no longer held against them."""
     workers = state.workers
     workers.slowness[own], workers.finished[own] = 1, 0
-    workers.expected[own] = workers.excused[own] = workers.is_odd[own] = 0
+    workers.late_s[own] = workers.expected[own] = workers.excused[own] = workers.is_odd[own] = 0
 
 
 def _stop(state: State, running: Running, now: float) -> None:

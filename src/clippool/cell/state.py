@@ -57,7 +57,7 @@ class State:
             int, list[str]
         ] = {}  # by token: the ids that workers give the job, which may differ
         self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
-        self.records: list[bytes] = []  # as `records.RECORD`
+        self.records: list[bytes | bytearray] = []  # as `records.RECORD`
         self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
         self.waivers = Shortlist()  # as `seeding` packs them
         self.adds = 0

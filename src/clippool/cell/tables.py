@@ -32,7 +32,7 @@ JOB_MARKS = 256
 MIN_WORKERS = 3  # to tell which is the odd one
 NO_SEAT = NO_SESSION = -1
 ALL_SAVED = np.iinfo(np.intp).max
-BINS, BINS_AN_OCTAVE, LEAST_OCTAVE = 88, 4, -5  # of lengths, from 31 ms to 36 hours
+BINS, BINS_AN_OCTAVE, LEAST_OCTAVE = 100, 4, -8  # of lengths, from 4 ms to 36 hours
 SHIFTS = np.arange(-12, 33, 3)  # in bins: the slownesses that each worker is tried at, from 1/8 to 180
 
 
@@ -143,6 +143,7 @@ class JobTable(Table):
     is_over = column(bool)  # the store has been told so
     is_held = column(bool)  # it is not said to be over yet. See `judge`
     weighed = column(np.uint32)  # its `serial`, once all its draws are evidence
+    was_begun = column(bool)  # it had scores when this leader first loaded it
     unvouched = column(np.intp)  # how many such workers the store has been told of
     is_replay = column(bool)  # it has only trials, and no table. See `replays`
     is_pass_fail = column(bool, True)  # every score so far is 0 or 1
@@ -219,9 +220,13 @@ class WorkerTable(Table):
     finished = column(np.float64)  # these three fade. See `slow`
     expected = column(np.float64, 0, len(SHIFTS))
     excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
+    late_s = column(np.float64)  # for each slot: how long its draws have been far too long, with no break
     is_odd = column(bool)
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
     account = column(np.intp)
+    weighed_to = column(
+        np.float64, math.inf
+    )  # by its clock: the start of an old draw that the later ones await
     has_records = column(bool)  # that are yet to be weighed
     scored = column(np.intp)
     counted = column(np.intp)  # `scored` at the last sweep
