@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 
 from clippool.model.backlog import Backlog
+from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
 from clippool.model.stop import Goal
+from clippool.protocol.reports.draws.sent import as_rows
+from clippool.protocol.reports.tables import with_draws
 from clippool.protocol.reports.values import Reports
 from clippool.server.forecast import Moment, forecast
 from clippool.stopping import order_of
@@ -19,7 +22,8 @@ def at(age_s, cells, times, spec=PLAIN, **more):
     rows["shard"] = cells
     stamps = ((START_S + np.array(times)) * 1e9).astype(np.uint64).tobytes()
     now = Moment(int((START_S + age_s) * 1e9), age_s, **more)
-    return forecast(spec, Reports(rows.tobytes(), stamps=stamps), now)
+    reports, draws = as_rows(Layout.of(spec), Reports(rows.tobytes(), {0: ""}, stamps=stamps))
+    return forecast(spec, with_draws(reports, draws.take(draws.array["rollout"].argsort())), now)
 
 
 def near(seconds):

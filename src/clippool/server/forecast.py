@@ -10,8 +10,9 @@ from clippool.model.draws import are_sent, stamps_of_sent
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
 from clippool.model.views import Outlook, duration
+from clippool.pooling.counted import by_group_order
+from clippool.pooling.kaplan_meier import lasts
 from clippool.protocol.reports.drawn import drawn_of
-from clippool.protocol.reports.singles import cells_in
 from clippool.protocol.reports.values import Reports
 from clippool.stopping import looks_of, order_of
 
@@ -20,6 +21,7 @@ MIN_FLOW_S = 10  # reports that have kept coming for so long show that the time 
 MIN_STALL_S, STALL_PAUSES = 60, 5
 
 Floats = NDArray[np.float64]
+Ints = NDArray[np.int64]
 TRICKLE = 0.1  # a job that gets less than this share of its team's pace still counts as queued
 
 
@@ -39,19 +41,19 @@ class Forecast(NamedTuple):
     outlook_text: str | None = None
 
 
-def _shares(spec: Spec, reports: Reports) -> tuple[NDArray[np.int64], Floats]:
-    """Each row's shard, and the share of that shard that it stands for."""
-    layout, cell = Layout.of(spec), cells_in(spec, reports)
-    is_whole, per_shard = cell < spec.shards, layout.per_shard or 1
-    shard = np.where(is_whole, cell, (cell - spec.shards) // per_shard % spec.shards)
-    return shard, np.where(is_whole, 1, (cell < layout.losses_from) / per_shard)
-
-
-def _stamps(reports: Reports) -> NDArray[np.int64]:
-    """In the order of `_shares`."""
-    rows = (rows := reports.draws.array).take(drawn_of(rows).counted)
-    whole = np.frombuffer(reports.stamps or bytes(8 * len(reports.array)), np.uint64)
-    return np.append(whole, stamps_of_sent(rows) * are_sent(rows)).view(np.int64)
+def _shares(spec: Spec, reports: Reports) -> tuple[Ints, Floats, Ints]:
+    """Each report's or counted rollout's shard, the share of that shard that it stands for, and its stamp."""
+    whole, rows, per_shard = reports.array["shard"], reports.draws.array, Layout.of(spec).per_shard or 1
+    counted, stamps = (
+        drawn_of(rows).counted,
+        np.frombuffer(reports.stamps or bytes(8 * len(whole)), np.uint64),
+    )
+    of_rows = np.zeros(len(counted), np.uint64)
+    if (sent := are_sent(rows)).any():
+        of_rows = (stamps_of_sent(rows) * sent).take(counted)
+    shard = np.concatenate([whole, rows["rollout"][counted] // per_shard], dtype=np.int64)
+    share = np.array([1, 1 / per_shard]).repeat([len(whole), len(counted)])
+    return shard, share, np.append(stamps, of_rows).view(np.int64)
 
 
 def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, share: Floats) -> Floats:
@@ -62,7 +64,7 @@ def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, s
         return float(pause_s[own].sum() / share[own].sum())
 
     overall, ends = recent(np.arange(len(group))), np.bincount(group, minlength=groups).cumsum()
-    by_group = np.split(group.argsort(kind="stable"), ends[:-1])
+    by_group = np.split(by_group_order(group, groups), ends[:-1])
     return np.array([recent(own) if len(own) else overall for own in by_group])
 
 
@@ -70,19 +72,19 @@ class _Pace:
     """From the times at which a job's reports came. A leader's draws and inherited reports have none."""
 
     def __init__(self, spec: Spec, reports: Reports, now: Moment) -> None:
-        (shard, share), group = _shares(spec, reports), spec.group_index()
+        (shard, share, stamps), group = _shares(spec, reports), spec.group_index()
         self.to_do = np.maximum(1 - np.bincount(shard, share, spec.shards), 0).round(9)  # by shard
         self.seconds: Floats | None = None  # that each shard will still take
         self.stalled_s = 0.0
         self.work = float(self.to_do.sum())  # that is left, in shards like the latest
-        stamps = _stamps(reports)
-        if not len(timed := np.flatnonzero((stamps > 0) & (share > 0))):
+        if not len(timed := np.flatnonzero(stamps > 0)):
             return
-        timed = timed[stamps[timed].argsort()]
         came_s = np.clip(now.age_s - (now.wall_ns - stamps[timed]) / 1e9, 0, now.age_s)
-        times, batch, sizes = np.unique(came_s.round(2), return_inverse=True, return_counts=True)
+        keys = np.sort((100 * came_s).round().astype(np.int64) << 31 | timed)  # quicker than an `argsort`
+        timed, ends = keys & (2**31 - 1), lasts(keys >> 31)
+        times, sizes = (keys[ends] >> 31) / 100, np.diff(ends, prepend=-1)
         pauses = np.diff(times, prepend=0)
-        quiet_s = min(now.age_s - came_s[-1], now.wall_ns / 1e9 - now.redone_ms / 1e3)
+        quiet_s = min(now.age_s - came_s.max(), now.wall_ns / 1e9 - now.redone_ms / 1e3)
         usual_s = max(2 * pauses[0], STALL_PAUSES * pauses[1:].max(initial=0))
         if quiet_s > max(usual_s, min(MIN_STALL_S, spec.deadline_s / 10)):
             self.stalled_s = quiet_s
@@ -90,7 +92,7 @@ class _Pace:
             pauses[0] = sizes[0] * pauses[1:].sum() / sizes[1:].sum()
         pauses[-1] += max(quiet_s, 0)
         each_s = _seconds_per_shard(
-            len(spec.groups or ()), group[shard[timed]], (pauses / sizes)[batch], share[timed]
+            len(spec.groups or ()), group[shard[timed]], (pauses / sizes).repeat(sizes), share[timed]
         )
         self.seconds = self.to_do * each_s[group]
         if latest_s := each_s[group[shard[timed[-MIN_RECENT:]]]].mean():
