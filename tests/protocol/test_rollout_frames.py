@@ -5,6 +5,7 @@ from itertools import permutations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.note import Note
 from clippool.model.provenance import LostDraw, Provenance, source_key
@@ -13,10 +14,13 @@ from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.consensus.state import State
 from clippool.protocol.ingest.intake import merge_frame
 from clippool.protocol.job.work import cells_of
-from clippool.protocol.messages import Append, Copy
+from clippool.protocol.messages import Accept, Append, Copy, Decide
 from clippool.protocol.reports.draws.sent import as_packed
 from clippool.protocol.reports.singles import are_complete, arrived_in
-from clippool.protocol.reports.values import Entry, RedoDecision, Reports
+from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
+from clippool.protocol.sync.replay import replay
+from tests.protocol.test_sent_rows import SPEC as SENT_SPEC
+from tests.protocol.test_sent_rows import joined, random_rollout, winners_among
 
 LOSS = (LostDraw(0, "error"),)
 
@@ -92,3 +96,19 @@ def test_every_table_keeps_its_rows_and_counts_as_others_come_and_go(seed):
         assert new_state().merge(copy, 0).table.extent == table.extent
         assert table.are_complete().tolist() == are_complete(table.layout, seen).tolist()
         assert not table.has_singles or table.extent.arrived == arrived_in(table.layout, seen)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_vote_that_0_15_logged_by_the_digest_of_its_cells_is_replayed(seed):
+    rng = random.Random(seed)
+    sent = [random_rollout(rng, stamp) for stamp in range(1, 30)]
+    cells = replace(joined(list(winners_among(sent))).with_uris_in_sources(), stamps=b"")
+    records = [Decide(1, 0, Entry("job", StoredSpec.of(SENT_SPEC, 13), 0, 0))]
+    for one in (one.with_uris_in_sources() for one in sent):
+        head = 0, int.from_bytes(one.stamps, "little"), SENT_SPEC.metric_names, False
+        records.append(
+            Append(*head, (1).to_bytes(8, "little") + one.rows[8:], one.rows[:8], [*one.names.values()])
+        )
+    closed = Closed(b"{}", b"{}", cells.digest(), 0, 1, 0, failed=b"")
+    _, misfits = replay(state := new_state(), [*records, Accept(0, 1, 1, (1, 1, 0), closed)], 0)
+    assert not misfits and state.jobs[1].register.accepted.reports == cells

@@ -230,3 +230,19 @@ async def test_jobs_that_fill_the_memory_unforeseen_do_not_wait_for_each_other(w
     limit(world, 0.9 * world.processes["n0/0"].reducer.state.open_cells / memory.HARD_LIMIT)
     older, younger = await asyncio.gather(*(keep_sending(team, pairs(range(10, 15))) for team in teams))
     assert older and not younger
+
+
+def test_a_flood_of_rivals_is_charged_and_then_turned_away():
+    async def flood(world):
+        team = await Team(world).submit(close="hold")
+        states = [one.reducer.state for one in world.processes.values()]
+        for state in states:
+            state.most_cells, state.oldest_job_share = 300, 0
+        for worker in range(50):
+            if codes := await team.send(pairs(), worker=f"w{worker}"):
+                break
+        assert set(codes) == {"unavailable"} and worker > 3
+        assert all(state.draw_bytes < 2 * 300 * 64 for state in states)
+        assert {one.worker for one in (await team.rollouts()).values()} == {"w0"}
+
+    run(flood)

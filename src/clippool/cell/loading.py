@@ -221,6 +221,7 @@ def _learn(state: State, job: int, scored: Draws, group_of: Array, weight: float
     jobs = np.full(len(table), job)
     scores.tally(state, jobs, group, scored.score_matrix.ravel(), weight)
     is_timed = (table["cause"] == 0) & (table["seconds"] >= 0)
+    is_timed &= table["epoch"] > 0  # an earlier job's fleet may have been far quicker
     if is_timed.any():
         state.jobs.sound_rollout[job] = table["rollout"][is_timed.argmax()]
     lengths.tally(state, state.groups.first[job] + group[is_timed], table["seconds"][is_timed], weight)

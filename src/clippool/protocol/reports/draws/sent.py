@@ -106,14 +106,15 @@ def sent_rows(
     rows["seconds"].view("<u4")[:] = packed["unscored"]
     rows["stage"] = np.where(are_pending, np.uint8(Stage.DENIED), np.uint8(Stage.SCORED))
     are_averaged = (values[:, :, 2] == AVERAGED).any(axis=1)
-    are_detailed, uri_sizes = are_averaged | (packed["sample"] > 0), sizes_of(tags_of(packed))
+    has_squares = are_averaged | (are_pending & (values[:, 0, 1] != 0))  # 0.15 could leave a likeness there
+    are_detailed, uri_sizes = has_squares | (packed["sample"] > 0), sizes_of(tags_of(packed))
     bits = np.array(flags, np.uint8).take(places) | (packed["attempt"] >= CONFLICTING)
     rows["suspect"] = bits | are_averaged * np.uint8(Sent.AVERAGED) | are_detailed * np.uint8(Sent.DETAILED)
     rows["uri_bytes"], text, metrics = uri_sizes, uris, values.shape[1]
     if any(own_uris) or any(losses) or are_detailed.any():
         details = np.zeros(np.count_nonzero(are_detailed), _detail(metrics))
         details["sample"] = packed["sample"][are_detailed]
-        details["squares"] = np.where(are_averaged[:, None], values[:, :, 1], 0)[are_detailed]
+        details["squares"] = np.where(has_squares[:, None], values[:, :, 1], 0)[are_detailed]
         own_sizes, loss_sizes = (np.fromiter(map(len, some), np.intp) for some in (own_uris, losses))
         sizes = [uri_sizes, own_sizes, are_detailed * details.itemsize, loss_sizes]
         starts = np.split((every := np.concatenate(sizes)).cumsum() - every, np.cumsum(list(map(len, sizes))))
