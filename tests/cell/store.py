@@ -9,6 +9,7 @@ import numpy as np
 
 from clippool.model.changes import Loaded
 from clippool.model.draws import DRAW, Draws, Stage
+from clippool.model.rollouts import Layout
 from clippool.protocol.job.notes import Notes
 
 Row = namedtuple("Row", [*DRAW.names, "scores", "text"])
@@ -17,7 +18,7 @@ Row = namedtuple("Row", [*DRAW.names, "scores", "text"])
 class Job:
     def __init__(self, id, token, spec, owner, now):
         self.id, self.token, self.spec, self.owner, self.accepted_at = id, token, spec, owner, now
-        self.size, self.metrics = spec.shards * (spec.most_rollouts or 1), len(spec.metric_names) or 1
+        self.size, self.metrics = Layout.of(spec).rollouts, len(spec.metric_names) or 1
         self.rows, self.ages, self.runners = {}, {}, {}  # the first two by rollout and draw
         self.void, self.without, self.notes = set(), frozenset(), Notes()
         self.allowed, self.convicted = frozenset(), set()

@@ -169,22 +169,6 @@ def test_a_banned_worker_loses_its_draws_and_their_ages_until_it_is_cleared():
     world.until(lambda: banned.running == 4, 1)
 
 
-@pytest.mark.parametrize(
-    ("fields", "word"),
-    [
-        ({"rollouts_per_shard": None}, "rollouts_per_shard"),
-        ({"max_rollouts_per_shard": 5}, "rollouts_per_shard"),
-        ({"per_shard": 200_001}, "2,000,000"),
-    ],
-)
-def test_a_job_that_needs_what_a_cell_lacks_gets_nothing_and_says_why(fields, word):
-    world = World()
-    world.worker()
-    job = world.submit(**fields)
-    world.run(0.5)
-    assert not job.rows and not job.over_at and word in world.cell.waiting_for(job.token)
-
-
 def test_a_job_that_cannot_save_gets_no_grants_and_holds_up_no_other():
     world = World(steady(0.5))
     workers = world.fleet(2)

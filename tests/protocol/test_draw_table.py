@@ -55,7 +55,7 @@ def test_it_holds_what_a_plain_dict_does(seed):
         batches.append(batch)
         assert whole(table) == plain.draws()
         assert ages_of(table.ages()) == plain.listed_ages()
-        is_complete, short, _ = table.completion()
+        is_complete, short, *_ = table.completion()
         assert is_complete.nonzero()[0].tolist() == list(counted := plain.counted())
         assert short.tolist() == [at for at, row in counted.items() if any(map(math.isnan, row.scores))]
     assert table.copy_bytes == sum(map(len, (whole(table).rows, whole(table).scores, whole(table).text)))

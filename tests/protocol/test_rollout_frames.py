@@ -44,10 +44,10 @@ def held(table):
     return as_packed(table.layout, table.draws.shown(np.arange(table.layout.rollouts)))
 
 
-@pytest.mark.parametrize("shards", [100_000, 200_000])
-def test_a_scheduled_job_is_admitted_with_room_for_its_rollouts_or_its_lists_of_draws(shards):
+@pytest.mark.parametrize(("shards", "draws"), [(100_000, 20), (200_000, 5)])
+def test_a_scheduled_job_is_admitted_with_room_for_its_rollouts_or_its_blocks(shards, draws):
     plain, scheduled = (Spec(shards, 600, rollouts_per_shard=20, task=task) for task in (None, "a:b"))
-    assert cells_of(StoredSpec.of(scheduled)) > 8 * cells_of(StoredSpec.of(plain))
+    assert cells_of(StoredSpec.of(scheduled)) == (1 + draws) * cells_of(StoredSpec.of(plain))
 
 
 @pytest.mark.parametrize("workers", [["a", "b"], ["b", "a"], ["a", "a"]])

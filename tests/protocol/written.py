@@ -137,6 +137,6 @@ def random_row(random, rollouts, metrics=1):
         own.randbytes(own.choice((0, 0, 0, 300))),
         own.choice((0, 0, 1)),
         cause=own.randrange(9),
-        cut_short=own.random() < 0.5,
+        cut_short=own.random() < 0.5 and stage != SCORED,  # or it would be a summary
         suspect=own.randrange(4),
     )

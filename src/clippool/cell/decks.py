@@ -11,6 +11,7 @@ import numpy as np
 
 from clippool.cell.columns import Array, are_first, before, where
 from clippool.cell.state import State
+from clippool.model.rollouts import Layout
 from clippool.model.spans import spans
 from clippool.model.spec import Spec
 from clippool.stopping import looks_of, order_of
@@ -34,7 +35,7 @@ def begin(state: State, job: int, is_fresh: Array) -> None:
 
 
 def _packs(spec: Spec, fresh_bits: Array | None, random: np.random.Generator) -> Iterator[Array]:
-    per_shard, block = spec.planned_rollouts or 1, min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS)
+    per_shard, block = Layout.of(spec).per_shard, min(max(spec.shards // MIN_BLOCKS, 1), BLOCK_SHARDS)
     for firsts in _looks(spec, fresh_bits):
         while len(firsts):
             count = block * max(PACK_CARDS // (block * per_shard), 1)
@@ -52,7 +53,7 @@ def _packs(spec: Spec, fresh_bits: Array | None, random: np.random.Generator) ->
 
 def _looks(spec: Spec, fresh_bits: Array | None) -> list[Array]:
     """The first card of each shard that has a fresh rollout, by look. With no goal there is one look."""
-    per_shard, shards = spec.planned_rollouts or 1, order_of(spec)
+    per_shard, shards = Layout.of(spec).per_shard, order_of(spec)
     ends = np.array(looks_of(spec)[:-1], np.intp)
     firsts = (shards * per_shard | spec.group_index()[shards] << GROUP_SHIFT).astype(np.uint32)
     if fresh_bits is not None:

@@ -10,7 +10,7 @@ from clippool.cell.state import State
 from clippool.cell.tables import ENDED, NO_SEAT, QUEUED
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import Stage
+from clippool.model.draws import IS_SHORT, Stage
 from clippool.wire.fleet import Do, Happened
 
 _INHERITED = "job", "rollout", "group", "failures", "deaths", "has_failed", "run"
@@ -23,6 +23,7 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         written = state.journal.write(rows, Stage.SCORED, given, draws.text[rows].tolist())
         written["seconds"], written["cause"] = draws.age[rows], cause
         written["cut_short"] = (written["trace_bytes"] > 0) & (written["cause"] == 0)  # a summary
+        written["suspect"] = IS_SHORT * (written["cut_short"] & (draws.cause.take(rows) > 0))
         records.keep(state, rows, values := scores.values_of(given))
         is_alone = None
         if state.jobs.is_seeded.any():

@@ -29,7 +29,7 @@ def review(state: State, running: Running, now: float) -> None:
     patience_s, is_learnt = PATIENCE * jobs.deadline_s[job], declared_s == 0
     # Its worker enforces a declared limit, and gives the rollout's set-up as long again.
     backstop_s = 2 * (declared_s + jobs.cleanup_s[job]) + GRACE_S
-    backstop_s[state.workers.runs_shards[draws.worker[rows]]] = np.inf  # one draw may be many rollouts
+    backstop_s[state.workers.runs_shards[draws.worker[rows]] | (jobs.block_size[job] > 1)] = np.inf
     # One that has finished no draw of the job may hang them all, so a rerun must still fit the deadline.
     is_proven = state.workers.has_scored[draws.worker[rows], job % JOB_MARKS]
     most_s = np.where(is_proven, np.inf, np.maximum(patience_s, UNPROVEN_TIMES_P99 * groups.p99_s[group]))
@@ -50,13 +50,15 @@ def review(state: State, running: Running, now: float) -> None:
         # A worker may still be setting up for its first draw of the job, or may have been paused.
         is_proven &= state.workers.returned_at[draws.worker[rows]] < draws.at[rows]
         may_score = ~is_learnt | ~is_blind & is_proven
-        worker = draws.worker[rows]  # nothing says which of a list's rollouts hangs
-        may_score &= (
-            ~state.workers.runs_shards[worker]
-            | state.workers.is_stepwise[worker]
-            | (jobs.per_shard[job] == 1)
-        )
+        may_score &= _are_single(state, rows)
         _time_out(state, rows[is_hung], may_score[is_hung], now)
+
+
+def _are_single(state: State, rows: Array) -> Array:
+    """Whether each is one rollout. Nothing says which of several has hung."""
+    jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
+    is_alone = (jobs.block_size[job] == 1) & (workers.is_stepwise[worker] | (jobs.per_shard[job] == 1))
+    return np.where(workers.runs_shards[worker], is_alone, jobs.block_size[job] <= 1)
 
 
 def _note_slowing(state: State, group: Array, age_s: Array, now: float) -> None:

@@ -113,8 +113,8 @@ def waiting_for(state: State, job: int, now: float) -> str | None:
     jobs = state.jobs
     if jobs.stage[job] == ACTIVE and jobs.is_held[job]:
         return "a cross-check of its workers, since some may score wrongly: see `clippool workers`"
-    if jobs.stage[job] != ACTIVE or jobs.refusal[job] or not jobs.left[job]:
-        return jobs.refusal[job]
+    if jobs.stage[job] != ACTIVE or not jobs.left[job]:
+        return None
     if awaited := versions.awaited(state, job, _are_live(state, now)):
         return awaited
     if jobs.is_out[job]:

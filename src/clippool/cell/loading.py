@@ -37,21 +37,11 @@ from clippool.cell.tables import (
 from clippool.model.causes import Cause
 from clippool.model.changes import Loaded
 from clippool.model.draws import Draws, Stage
-from clippool.model.limits import MAX_ESTIMATE, MAX_SINGLE_ROLLOUTS
+from clippool.model.limits import MAX_ESTIMATE
+from clippool.model.rollouts import Layout, has_blocks
 from clippool.model.spec import Spec
 from clippool.wire.fleet import BRIEF, Brief
 from clippool.wire.work import DEFAULT_CLEANUP_S
-
-
-def refusal_of(spec: Spec) -> str | None:
-    """What the job needs that a cell lacks."""
-    needs = {
-        "shards with no rollouts_per_shard": not spec.planned_rollouts,
-        f"over {MAX_SINGLE_ROLLOUTS:,} rollouts": spec.shards * (spec.most_rollouts or 0)
-        > MAX_SINGLE_ROLLOUTS,
-    }
-    lacking = " and ".join(what for what, is_needed in needs.items() if is_needed)
-    return f"a scheduler that supports {lacking}" if lacking else None
 
 
 def add(state: State, loaded: Loaded, now: float) -> None:
@@ -59,42 +49,41 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     if jobs.stage[job] != UNREAD:
         suspend(state, job)
     state.unread.pop(loaded.token, None)
-    jobs.stage[job], jobs.spec[job], jobs.refusal[job] = ACTIVE, spec, refusal_of(spec)
+    jobs.stage[job], jobs.spec[job] = ACTIVE, spec
     jobs.id[job], jobs.saved[job], jobs.written[job] = loaded.id, 0, 0
     state.adds = jobs.serial[job] = (state.adds + 1) % 2**32
     without = loaded.without.union(spec.without_workers or ())
     jobs.terms[job] = Terms(loaded.owner, spec.task_version, without)
     versions.load(state, job, loaded)
-    state.must_match, jobs.is_over[job] = True, bool(jobs.refusal[job])  # so it is never said to be over
-    if not jobs.refusal[job]:
-        _describe(state, job, loaded)
-        jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
-        jobs.watched_s[job] = loaded.watched_s
-        limits.describe(state, job, loaded)
-        backups.describe(state, job, loaded)
-        seeding.describe(state, job, loaded)
-        group_of = spec.group_index()
-        is_fresh = ~loaded.is_done
-        is_fresh[loaded.draws.array["rollout"]] = False
-        begun = runs.split_off(loaded, is_fresh, jobs.per_shard.item(job))
-        decks.begin(state, job, is_fresh)
-        if spec.stop:
-            jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded)
-        if loaded.draws.rows:
-            state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
-            _read_draws(state, job, loaded, begun, group_of, now)
-        if loaded.sample.rows:
-            _learn(
-                state,
-                job,
-                loaded.sample,
-                group_of,
-                np.count_nonzero(loaded.is_done) / len(loaded.sample.array),
-            )
+    state.must_match, jobs.is_over[job] = True, False
+    _describe(state, job, loaded)
+    jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
+    jobs.watched_s[job] = loaded.watched_s
+    limits.describe(state, job, loaded)
+    backups.describe(state, job, loaded)
+    seeding.describe(state, job, loaded)
+    group_of = spec.group_index()
+    is_fresh = ~loaded.is_done
+    is_fresh[loaded.draws.array["rollout"]] = False
+    begun = runs.split_off(loaded, is_fresh, jobs.per_shard.item(job))
+    decks.begin(state, job, is_fresh)
+    if spec.stop:
+        jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded)
+    if loaded.draws.rows:
+        state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
+        _read_draws(state, job, loaded, begun, group_of, now)
+    if loaded.sample.rows:
+        _learn(
+            state,
+            job,
+            loaded.sample,
+            group_of,
+            np.count_nonzero(loaded.is_done) / len(loaded.sample.array),
+        )
 
 
 def _describe(state: State, job: int, loaded: Loaded) -> None:
-    jobs, spec, per_shard = state.jobs, loaded.spec, loaded.spec.planned_rollouts or 1
+    jobs, spec, per_shard = state.jobs, loaded.spec, Layout.of(loaded.spec).per_shard
     names, on_error = tuple(spec.metrics or ()), _by_name(spec, spec.score_on_error)
     params = msgspec.json.encode(spec.params)
     brief = Brief(
@@ -106,16 +95,18 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
         spec.from_job,
         spec.cleanup_s,
         on_error,
-        None,
+        spec.most_rollouts or 0 if has_blocks(spec) else None,
         spec.seeded,
-        _by_name(spec, spec.score_on_timeout),
+        on_timeout := _by_name(spec, spec.score_on_timeout),
         parity=(policy.data, policy.parity) if (policy := spec.policy).kind == "parity" else None,
+        max_attempts=spec.max_attempts,
     )
     packed = msgspec.msgpack.encode(brief)
     jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed
     jobs.priority[job], jobs.accepted_ms[job] = spec.priority, loaded.accepted_ms
     jobs.generation[job], jobs.unspared[job] = loaded.generation, 0
     jobs.size[job], jobs.per_shard[job] = spec.shards * per_shard, per_shard
+    jobs.block_size[job] = -(-(spec.most_rollouts or 0) // per_shard)
     jobs.metrics[job] = len(names) or 1
     jobs.max_attempts[job], jobs.runs[job] = spec.max_attempts, 0
     state.workers.has_scored[:, job % JOB_MARKS] = False
@@ -125,7 +116,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.unvouched[job], jobs.is_held[job] = 0, False
     records.judge_on(state, job, bool(loaded.sample.rows))
     jobs.on_error[job] = _packed(spec, on_error)
-    jobs.on_timeout[job] = _packed(spec, _by_name(spec, spec.score_on_timeout))
+    jobs.on_timeout[job] = _packed(spec, on_timeout)
 
     groups, limit = list(spec.groups or [""]), spec.rollout_timeout_s or 0
     own = state.groups.reserve(job, len(groups))

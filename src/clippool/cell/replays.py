@@ -21,6 +21,7 @@ from clippool.cell.tables import ALL_SAVED, ENDED, TRIAL
 from clippool.model.changes import Loaded
 from clippool.model.draws import Draws
 from clippool.model.fleet import Evidence
+from clippool.model.rollouts import Layout
 from clippool.model.scopes import may_testify
 from clippool.model.spec import Spec
 from clippool.wire.fleet import Do
@@ -186,7 +187,7 @@ class Replays:
 def _add_job(state: State, replays: Replays, now: float) -> int:
     token, seed = (state.random.integers(1, 2**53).item() for _ in range(2))
     spec = msgspec.structs.replace(replays.spec, seed=seed, stop=None, redundancy="none", seeded=False)
-    is_done, nothing = np.ones(spec.shards * (spec.most_rollouts or 1), bool), np.zeros(0, np.float32)
+    is_done, nothing = np.ones(Layout.of(spec).rollouts, bool), np.zeros(0, np.float32)
     id, owner = replays.exhibit.job, replays.owner
     loading.add(
         state, Loaded(token, id, spec, owner, 0, 0, is_done, Draws(), nothing > 0, nothing, Draws()), now

@@ -13,7 +13,7 @@ from clippool.cell import scores
 from clippool.cell.columns import Array, distinct, sizes_of
 from clippool.cell.state import State
 from clippool.model.changes import Loaded
-from clippool.model.draws import WAIVES, WITHDRAWN, DrawRows, Stage, are_withdrawals
+from clippool.model.draws import IS_SHORT, WAIVES, WITHDRAWN, DrawRows, Stage, are_withdrawals
 
 MAX_CHECKS, CHECKED_SHARE = 16, 0.125  # of its rollouts. Up to as many again are spare
 WITHDRAWAL_GAP = 1_000  # between a waiver's number and its withdrawal's, which no other draw gets to
@@ -31,7 +31,9 @@ def describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.is_seeded[job], jobs.unconfirmed[job] = is_seeded, checks
     jobs.unplanned[job] = checks + min(jobs.per_shard[job], checks)
     if is_seeded:
-        waivers = table[(table["stage"] == Stage.SCORED.value) & (table["suspect"] == WAIVES)]
+        waivers = table[
+            (table["stage"] == Stage.SCORED.value) & (table["suspect"] | IS_SHORT == WAIVES | IS_SHORT)
+        ]
         state.waivers.add(_keys(np.full(len(waivers), job), waivers))
 
 
@@ -42,7 +44,7 @@ def _keys(job: Array, rows: DrawRows) -> Array:
 def waive(state: State, job: Array, written: DrawRows) -> None:
     """These rows are of draws that have just scored."""
     are_waivers = state.jobs.is_seeded.take(job) & (written["draw"] > 0)
-    written["suspect"] = WAIVES * are_waivers
+    written["suspect"][are_waivers] += WAIVES
     state.waivers.add(_keys(job[are_waivers], written[are_waivers]))
 
 

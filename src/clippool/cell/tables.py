@@ -103,7 +103,6 @@ class JobTable(Table):
     serial = column(np.uint32)  # of its latest `add`
     spec = column(object, None)
     brief = column(object, b"")  # as an answer has it
-    refusal = column(object, None)  # why no cell can run it
     terms = column(object, None)  # `eligibility.Terms`
     audience = column(np.intp)  # the same for all jobs with those terms
     is_tied = column(bool)  # to a version of its task's code. See `versions`
@@ -115,6 +114,7 @@ class JobTable(Table):
     generation = column(np.uint32)
     size = column(np.intp)  # in rollouts
     per_shard = column(np.intp, 1)
+    block_size = column(np.intp, 1)  # the most rollouts that one of those stands for, or 0 if unknown
     metrics = column(np.intp, 1)
     pages = column(np.int8, -1, MAX_METRICS)  # by sorted metric: its page of `accounts`, if it is judged
     max_running = column(np.intp)

@@ -35,6 +35,7 @@ from clippool.model.spec import key_of
 from clippool.model.text_spans import gather_text
 
 DRAWS_FORMAT = 14
+IS_SHORT = 2  # is added to the `suspect` of a summary that is not full. See `model.summaries`
 WAIVES, WITHDRAWN = 1, int(Cause.UNACCOUNTED)  # the second is a withdrawal's `cause`
 
 

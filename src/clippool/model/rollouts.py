@@ -19,12 +19,16 @@ from clippool.model.scores import Score
 from clippool.model.spec import Spec
 
 ROLLOUTS_FORMAT = 8  # an earlier release has no cells for them
+MAX_BLOCKS = 4096  # of one shard
 
 # A packed rollout has one of these in place of each metric's n. No report can be taken for one.
 SCORED, UNSCORED = -(2.0**64), -(2.0**65)
 # One of the rollouts of a report that gave only their mean. Its estimate is that mean, and in place of a
 # precision it has its share of their sum of squares.
 AVERAGED = -(2.0**66)
+# A replica's word on a summary that lacks some score. It has its rollouts in place of a precision, and each
+# metric's n in place of its estimate.
+SUMMED = -(2.0**67)
 
 
 class ReportedRollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -84,12 +88,15 @@ class Layout(NamedTuple):
     """
 
     shards: int
-    per_shard: int  # 0 for a job that takes only whole reports
+    per_shard: int  # 0 for a job with no task that takes only whole reports. See also `has_blocks`
 
     @classmethod
     def of(cls, spec: Spec) -> "Layout":
         per_shard = spec.most_rollouts or 0
-        return cls(spec.shards, per_shard if spec.shards * per_shard <= limits.MAX_SINGLE_ROLLOUTS else 0)
+        if per_shard and spec.shards * per_shard <= limits.MAX_SINGLE_ROLLOUTS:
+            return cls(spec.shards, per_shard)
+        blocks = min(per_shard, limits.MAX_SHARDS // spec.shards, MAX_BLOCKS)
+        return cls(spec.shards, max(blocks, 1) if spec.task else 0)
 
     @property
     def rollouts(self) -> int:
@@ -119,6 +126,11 @@ class Layout(NamedTuple):
         if not self.per_shard:
             return [range(shard, shard + 1)]
         return self.parts(shard * self.per_shard, (shard + 1) * self.per_shard)
+
+
+def has_blocks(spec: Spec) -> bool:
+    """Whether its leader's rows are for blocks of rollouts, or for whole shards. See `model.summaries`."""
+    return bool(spec.task) and Layout.of(spec).per_shard != spec.most_rollouts
 
 
 def why_no_single_rollouts(spec: Spec, accepted_in_format: int = ROLLOUTS_FORMAT) -> str | None:

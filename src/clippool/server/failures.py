@@ -11,7 +11,7 @@ from clippool.model.grants import why_ended
 from clippool.model.job import Failure
 from clippool.model.provenance import Provenance
 from clippool.model.report import Refusal
-from clippool.model.rollouts import Layout
+from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.spec import key_of
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import FailedAttempt, Noted
@@ -66,7 +66,7 @@ async def _allows_for(reducer: Reducer, closed: Closed, shard: int) -> bool:
 async def _has_untold(reducer: Reducer, closed: Closed, shard: int) -> bool:
     """Whether some single rollouts of a redrawn shard counted as first draws, though they did not say so."""
     with suppress(Expired):  # no `from_job` could use the failure
-        if Layout.of(closed.spec).per_shard:
+        if not why_no_single_rollouts(closed.spec):
             own = await reducer.rollouts.reports_with(closed, shard)
             sources = map(own.names.get, own.array["worker"].tolist())
             return any(isinstance(one, Provenance) and one.untold for one in sources)

@@ -107,7 +107,7 @@ def forecast(spec: Spec, reports: Reports, now: Moment) -> Forecast:
         Forecast(None if pace.seconds is None or backlog.ahead else float(pace.seconds.sum())),
         0.0,
     )
-    per_shard = spec.planned_rollouts or 1
+    per_shard = Layout.of(spec).per_shard or 1
     if rate := backlog.per_s / per_shard:  # its own pace may be that of its time in the queue
         queued_s, work = backlog.ahead / backlog.per_s, to_do if backlog.ahead else pace.work
         found = Forecast(queued_s + bool(backlog.undealt) * work / rate + backlog.draw_s)

@@ -99,7 +99,7 @@ EVENT = Layout(
     trace_bytes="H",  # its first line is the error. That of a SCORED draw is a `model.summaries.Summary`
     scores="H",  # of SCORED: one for each of the job's metrics, by sorted name. NaN is no score
     kind="B",  # `Happened`
-    cause="B",  # `model.causes.Cause`
+    cause="B",  # `model.causes.Cause`. That of a summary is not NONE unless it is full
 )
 HELD = Layout(job="Q", rollout="I", draw="I", session="I", seat="I")  # `session` is that of its grant
 
@@ -164,6 +164,7 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     is_seeded: bool = False
     on_timeout: dict[str, float] | None = None
     parity: tuple[int, int] | None = None  # its K and M. See `wire.parity`
+    max_attempts: int = 3
 
     @property
     def blocks(self) -> Blocks:

@@ -19,6 +19,7 @@ from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_marked
 from clippool.protocol.consensus.inheriting import Inherited, in_new_numbers, inherited
+from clippool.protocol.consensus.reblocking import reblocked
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.sent import as_rows, only
@@ -76,7 +77,8 @@ def taken_over(
     `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job. The `draws`
     of `counted` are a leader's, and its sent rows are packed.
     """
-    before = Layout.of(old := old or spec)
+    old, counted, late = reblocked(spec, old or spec, counted, late)
+    before = Layout.of(old)
     if outdated and outdated.generations and not old.task:
         counted, late = (_with_outdated_marked(one, outdated) for one in (counted, late))
     drawn = inherited(spec, old, counted.draws.whole(), _have_scores(before, counted))

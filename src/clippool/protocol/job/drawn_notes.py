@@ -64,9 +64,20 @@ def with_failures_so_far(note: Note, table: DrawTable, layout: Layout, shard: in
     return replace(note, failures=[*note.failures, *failures_in(failed, layout.per_shard, every_shard)])
 
 
+def cut_off_rollouts(draws: Draws) -> NDArray[np.uint32]:
+    """Those that were given up with the rest of their shards, since a shard function cannot skip one."""
+    keys = [key for key, one in draws.runners.items() if one.runs_shards]
+    rows = draws.array[: len(draws.array) * bool(keys)]
+    rows = rows[np.isnan(rows["seconds"]) & (rows["stage"] == int(Stage.SCORED))]
+    found: NDArray[np.uint32] = rows["rollout"][np.isin(rows["runner"], np.array(keys, np.uint64))]
+    return found
+
+
 def _failed_places(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_]) -> Ints:
     rows = draws.array
-    at: Ints = ((rows["stage"] == int(Stage.LOST)) & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
+    # A DENIED one was the next of a shard function that failed in its set-up, or in a replay.
+    has_no_score = (rows["stage"] == int(Stage.LOST)) | (rows["stage"] == int(Stage.DENIED))
+    at: Ints = (has_no_score & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
     at = at[are_lacking[rows["rollout"][at] // per_shard] & (rows["epoch"][at] > 0)]
     if not len(at):
         return np.zeros(0, np.intp)

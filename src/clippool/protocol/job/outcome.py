@@ -22,7 +22,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
-from clippool.protocol.job.drawn_notes import failures_in, has_own_draws, with_draws
+from clippool.protocol.job.drawn_notes import cut_off_rollouts, failures_in, has_own_draws, with_draws
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
@@ -35,6 +35,8 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
 from clippool.protocol.reports.sources import Folds
+from clippool.protocol.reports.summed import further_runs
+from clippool.protocol.reports.summed_fold import has_summaries
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
 
@@ -167,8 +169,13 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     if is_led := bool(entry.spec.task) and has_own_draws(stored.draws):
         are_lacking = np.ones(entry.spec.shards, bool)
         are_lacking[reports.array["shard"]], are_lacking[list(partial)] = False, True
-        failures = failures_in(stored.draws, entry.spec.most_rollouts or 1, are_lacking)
+        are_lacking[cut_off_rollouts(stored.draws) // (per_shard := Layout.of(entry.spec).per_shard)] = True
+        failures = failures_in(stored.draws, per_shard, are_lacking)
         note = with_draws(note, stored.draws, failures, folds.runners())
+        if has_summaries(entry.spec, stored.draws):
+            note = replace(
+                note, rollouts_run={**note.rollouts_run, -1: further_runs(entry.spec, stored.draws)}
+            )
     sealed = sealed._replace(reports=reports, note=note)
     failed = failed_before(entry, note)
     pooled = None if sealed.cause == "cancelled" else _final_result(sealed, folds, failed)

@@ -1,6 +1,5 @@
 """What a job costs each of its replicas: memory in cells, and work in reports."""
 
-from clippool.model import limits
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, StoredSpec
 
@@ -16,17 +15,11 @@ PROVENANCE_OBJECT_BYTES = 350  # of one that is a row's own, besides its `extra_
 def cells_of(stored: StoredSpec) -> int:
     """A cell holds a shard or a rollout with one metric, and two more metrics take as much again.
 
-    A job with a task is sure to get single rollouts, or else reports that list their draws. What any other
-    job's reports bring is counted as it comes, by `cells_in_use`.
+    A job with a task is sure to get a draw of each rollout or block. What any other job's reports bring is
+    counted as it comes, by `cells_in_use`.
     """
     spec, spec_cells = stored.spec, max(len(stored.packed) - FREE_SPEC_BYTES, 0) // SPEC_BYTES_PER_CELL
-    if not spec.task:
-        return cells_in_use(spec, spec.shards) + spec_cells
-    if singles := Layout.of(spec).rollouts:
-        return cells_in_use(spec, spec.shards + singles) + spec_cells
-    listed = (spec.most_rollouts or 1) * (4 + 8 * (len(spec.metrics or ()) or 1))
-    is_kept = listed * spec.shards <= limits.MAX_JOB_DRAWS_BYTES
-    return cells_in_use(spec, spec.shards, spec.shards, listed * is_kept) + spec_cells
+    return cells_in_use(spec, spec.shards + (Layout.of(spec).rollouts if spec.task else 0)) + spec_cells
 
 
 def cells_in_use(spec: Spec, cells: int, rows: int = 0, extra_bytes: int = 0) -> int:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from clippool.model import limits
 from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import WAIVES, DrawRows, Draws, Stage, are_withdrawals, text_sizes
+from clippool.model.draws import IS_SHORT, WAIVES, DrawRows, Draws, Stage, are_withdrawals, text_sizes
 from clippool.model.rows import rounded_seconds
 from clippool.model.spans import Ints
 from clippool.protocol.reports.uris import decoded
@@ -58,7 +58,9 @@ def drawn_of(rows: DrawRows, open_as: Cause = AT_CLOSE) -> Drawn:
     after_score, after_open = follow(is_scored), follow(is_open)
     is_scored[after_score] = is_scored[after_open] = is_lost[after_score] = False
     lost = is_lost.nonzero()[0]
-    if len(waivers := later[is_scored.take(later) & (rows["suspect"][later] == WAIVES)]):
+    if len(
+        waivers := later[is_scored.take(later) & (rows["suspect"][later] | IS_SHORT == WAIVES | IS_SHORT)]
+    ):
         waived = np.setdiff1d(rollout.take(waivers), rollout[later[are_withdrawals(rows.take(later))]])
         lost = lost[~np.isin(rollout.take(lost), waived)]
     return Drawn(is_scored.nonzero()[0], _lost_rows(rows, lost, open_as))

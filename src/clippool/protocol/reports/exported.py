@@ -16,6 +16,7 @@ from clippool.protocol.reports.draws.sent import has_sent, have_flag, listed_los
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.sent_losses import are_plain
+from clippool.protocol.reports.summed import without_absent
 from clippool.protocol.reports.values import CONFLICTING, Reports
 from clippool.wire.rollouts import LOST_LAYOUT, NOBODY, PAGE_ROLLOUTS, RolloutColumns, counted_layout
 
@@ -31,7 +32,7 @@ def columns_of(spec: Spec, reports: Reports, failed: Failed, first: int, end: in
     if draws.size_bytes > MAX_PAGE_BYTES:
         end = max(int(next(draws.slices(MAX_PAGE_BYTES)).array["rollout"][-1]), first + 1)
         draws = draws.between(first, end)
-    return _of_draws(spec, draws, end)
+    return _of_draws(spec, without_absent(draws) if spec.max_rollouts_per_shard else draws, end)
 
 
 def _tell_all(spec: Spec, draws: Draws) -> bool:

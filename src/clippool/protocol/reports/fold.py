@@ -18,10 +18,11 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.pooling.passes import row_moments
 from clippool.protocol.reports.crews import Runners, cut, objects
-from clippool.protocol.reports.drawn import draws_between
+from clippool.protocol.reports.drawn import AT_CLOSE, draws_between
 from clippool.protocol.reports.drawn_cells import as_cells
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Flags, Ints, Lists, Ranges, has_singles, losses_in, sizes_of
+from clippool.protocol.reports.summed_fold import has_summaries, with_whole_reports
 from clippool.protocol.reports.values import CONFLICTING, Reports
 
 Floats = NDArray[np.float64]
@@ -39,6 +40,8 @@ def folded(
     Quick rollouts arrive first, so whatever decides to stop a job must ask for `only_complete` shards.
     The key of a report that lists its draws is not a hash. It holds only in this set, until `with_own_keys`.
     """
+    if has_summaries(spec, reports.draws):
+        reports = with_whole_reports(spec, reports, AT_CLOSE, only_complete, folded)
     if not has_singles(reports := as_cells(spec, reports), spec.shards):
         return reports
     parts, names, in_parts = [], dict[int, Source](), list(_in_parts(spec, reports))

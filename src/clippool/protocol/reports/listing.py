@@ -18,6 +18,7 @@ from clippool.protocol.reports.draws.sent import has_sent
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.singles import Flags, Ints, Ranges, losses_of, shards_of_cells
+from clippool.protocol.reports.summed import without_absent
 from clippool.protocol.reports.unfold import are_listed, sizes_of_reports, unfolded
 from clippool.protocol.reports.uris import decoded, sizes_of, tags_of, text_bytes
 from clippool.protocol.reports.values import CONFLICTING, Reports
@@ -125,6 +126,7 @@ def listing_of(
     """
     layout = Layout.of(spec)
     draws = draws_between(reports.draws, first, layout.rollouts if end is None else end)
+    draws = without_absent(draws) if spec.max_rollouts_per_shard else draws
     if draws.rows and not (reports.rows or failed or has_sent(draws)):
         rows, runners, lost, uri_starts = for_listing(spec, draws)
         return Listing(spec, rows, runners, lost, draws.text, uri_starts)

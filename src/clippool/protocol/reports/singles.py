@@ -10,11 +10,12 @@ from numpy.typing import NDArray
 from clippool.model.censoring import relisted
 from clippool.model.provenance import LostDraw, Provenance, Source
 from clippool.model.report import packed
-from clippool.model.rollouts import AVERAGED, SCORED, UNSCORED, Layout
+from clippool.model.rollouts import AVERAGED, SCORED, SUMMED, UNSCORED, Layout, has_blocks
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.protocol.reports.drawn import drawn_of
+from clippool.protocol.reports.summed import planned_sizes
 from clippool.protocol.reports.values import CONFLICTING, Reports
 
 Ints = NDArray[np.int64]
@@ -137,12 +138,23 @@ def tally(spec: Spec, seen: Flags, short: Rows, first: int) -> Tally:
     """`short` has at least the rollouts that lack a score, and `first` is the column of the first metric."""
     layout, metrics = Layout.of(spec), len(spec.metrics or ()) or 1
     known = by_rollout(layout, seen)
-    n = np.repeat(known[0].sum(axis=1, dtype=np.float64)[:, None], metrics, axis=1)
+    weights = planned_sizes(spec)
+    n = known[0] @ weights.astype(float) if has_blocks(spec) else known[0].sum(axis=1, dtype=np.float64)
+    n = np.repeat(n[:, None], metrics, axis=1)
     short = short[(short["shard"] >= layout.shards) & (short["shard"] < layout.losses_from)]
-    at, columns = (short["values"][:, :, 2] == UNSCORED).nonzero()
-    np.subtract.at(n, (shards_of_cells(layout, short["shard"][at]), columns), 1)
+    given, rollouts, marks = np.moveaxis(short["values"], 2, 0)
+    whose, planned = (
+        shards_of_cells(layout, short["shard"]),
+        weights[(short["shard"] - layout.shards) % len(weights)],
+    )
+    np.add.at(
+        n, whose, np.where(marks == SUMMED, given - planned[:, None], -planned[:, None] * (marks == UNSCORED))
+    )
     shards = (n.any(axis=1) & ~seen[: layout.shards]).nonzero()[0]
     sizes = sizes_of(spec, known[0] if spec.planned_rollouts else np.logical_or.reduce(known))[shards]
+    if has_blocks(spec) or (marks == SUMMED).any():
+        more = np.bincount(whose, (rollouts[:, 0] - planned) * (marks[:, 0] == SUMMED), layout.shards)[shards]
+        sizes = np.maximum(weights.sum() + more.astype(np.int64), spec.planned_rollouts or 0)
     return Tally(shards, n[shards], sizes - n[shards, first].astype(np.int64))
 
 

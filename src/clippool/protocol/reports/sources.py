@@ -24,6 +24,7 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, with_reruns
 from clippool.protocol.reports.sent_losses import are_plain
 from clippool.protocol.reports.singles import partial_shards
+from clippool.protocol.reports.summed_fold import has_summaries, with_whole_reports
 from clippool.protocol.reports.values import Reports
 from clippool.record.ran import Ran
 
@@ -48,6 +49,8 @@ class Folds:
     ) -> None:
         stored = stored.for_folding()
         self._spec, self._stored, self._drawn = spec, stored, None
+        if has_summaries(spec, stored.draws):
+            stored = with_whole_reports(spec, stored, open_as, only_complete, folded)
         if stored.is_empty:
             self._reports = Reports(metrics=len(spec.metric_names) or 1)
         elif not stored.rows and (not has_sent(stored.draws) if spec.task else are_plain(stored.draws)):

@@ -50,6 +50,7 @@ from clippool.protocol.reports.recent_counts import RecentCounts
 from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.shortfall import Shortfall
 from clippool.protocol.reports.singles import shards_of_cells
+from clippool.protocol.reports.summed import give_counts
 from clippool.protocol.reports.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
@@ -538,7 +539,7 @@ class Table:
         """A bare packed rollout for each cell of `part` whose counted draw lacks some score."""
         if not self.draws.count:
             return np.zeros(0, self.tables.dtype)
-        _, numbers, scores = self.draws.completion()
+        _, numbers, scores, summaries = self.draws.completion()
         cells, span = self.shards + numbers, range(self.cells)[part]
         wanted = (cells >= span.start) & (cells < span.stop)
         rows = np.zeros(np.count_nonzero(wanted), self.tables.dtype)
@@ -546,6 +547,8 @@ class Table:
             cells[wanted],
             np.where(np.isnan(scores[wanted]), UNSCORED, SCORED),
         )
+        if summaries.rows:
+            give_counts(rows, self.shards, summaries)
         return rows
 
     def drawn_in(self, part: slice, their_sums: bytes = b"") -> Numbers:

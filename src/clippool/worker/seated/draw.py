@@ -2,7 +2,9 @@
 
 import math
 
-from clippool.wire.fleet import Brief
+from clippool.model.causes import Cause
+from clippool.model.summaries import Summed
+from clippool.wire.fleet import Brief, Happened
 from clippool.wire.work import DEFAULT_CLEANUP_S
 from clippool.worker.seated.messages import Ended, Grant
 
@@ -20,6 +22,12 @@ def label_of(brief: Brief, rollout: int) -> str:
     return f"job {brief.id}, shard {shard}, rollout {index}"
 
 
+def summary_at(at: float, summed: Summed) -> Ended:
+    return Ended(
+        0, at, Happened.SCORED, summed.scores, Cause.NONE if summed.is_full else Cause.ERROR, summed.trace
+    )
+
+
 class Draw:
     """It *waits* until `started_at`, and then *runs* until it has an `end`."""
 
@@ -33,7 +41,7 @@ class Draw:
     length_s: float | None = None  # once a frame has told of its end, or has said that it keeps that back
     seconds: float | None = None  # its length, once its end has been told
     is_hurried = is_recalled = False
-    call: "Draw | None" = None  # of a shard function, which serves it. Only that is given to a process
+    call: "Draw | None" = None  # of a shard function, or of a block. Only that is given to a process
     along = 0  # `ALONG`, if it runs together with an earlier draw of that call
 
     def __init__(self, grant: Grant, brief: Brief, task: str, session: int, seat: int) -> None:

@@ -15,7 +15,7 @@ from clippool.model.causes import Cause
 from clippool.model.summaries import Scores, summed
 from clippool.wire.fleet import ALONG, Happened
 from clippool.wire.work import Form
-from clippool.worker.seated.draw import Draw
+from clippool.worker.seated.draw import Draw, summary_at
 from clippool.worker.seated.messages import Ended, Gave, Step, Stepped
 
 _SCORED, _FAILED, _LOST, _DENIED = Happened.SCORED, Happened.FAILED, Happened.LOST, Happened.DENIED
@@ -154,8 +154,12 @@ class ShardCall(Draw):
     def _score(self, row: int, at: float) -> None:
         block, is_last = self._blocks.of(row), row == self._blocks.rows - 1
         own = self._scores[block.start - self._first : None if is_last else block.stop - self._first]
-        scores, trace = (own[0], "") if len(own) == 1 else summed(own, self._metrics)
-        self._end(row, Ended(0, at, _SCORED, scores, trace=trace, is_doubtful=self._is_doubtful))
+        if len(own) == len(block) == 1:
+            end = Ended(0, at, _SCORED, own[0])
+        else:
+            end = summary_at(at, summed(own, self._metrics, len(block) * (self.brief.rollouts != 0)))
+        end.is_doubtful = self._is_doubtful
+        self._end(row, end)
 
     def wind_up(self, end: Ended, *, but_for_first: bool = False) -> None:
         """It will give no more scores. Its first member holds the slot, and answers for a failure."""

@@ -1,11 +1,14 @@
-"""A `Crew` that also runs shard functions. It turns the orders for seats into orders for their calls."""
+"""A `Crew` that also runs shard functions and blocks. It turns orders for seats into orders for calls."""
 
 import math
 from collections.abc import Callable, Iterator
 from random import Random
 
+from msgspec.structs import replace
+
 from clippool.model.preparing import Patience
-from clippool.wire.fleet import Happened
+from clippool.wire.fleet import Brief, Happened
+from clippool.worker.seated.block import Block
 from clippool.worker.seated.crew import DOUBT_S, Crew
 from clippool.worker.seated.draw import Draw
 from clippool.worker.seated.lanes import Kill, Spawn, Tell
@@ -28,6 +31,8 @@ class ShardCrew(Crew):
         self._note, self._ids = note, ids
         self.habits: dict[str, Habit] = {}  # by task, for the shard functions
         self._open: dict[tuple[int, int], ShardCall] = {}  # by job and shard: those that grants may join
+        self._blocks: dict[Draw, Block] = {}  # by the draws of their present rollouts
+        self._singly: tuple[Brief, Brief] | None = None  # the last block's brief, and that of its rollouts
         self._forgotten: list[Draw] = []
         self._loads: list[ShardCall] = []
         self._patience, self._turns_away_at = Patience(), math.inf
@@ -43,7 +48,15 @@ class ShardCrew(Crew):
     def take(self, draw: Draw, now: float) -> None:
         """A grant."""
         if not (habit := self.habits.get(draw.task)):
-            self.unplaced[draw.grant.id] = draw
+            if not draw.brief.rollouts:
+                self.unplaced[draw.grant.id] = draw
+            else:
+                if not (self._singly and self._singly[0] is draw.brief):
+                    self._singly = (
+                        draw.brief,
+                        replace(draw.brief, per_shard=draw.brief.rollouts, rollouts=None),
+                    )
+                self._go_on(Block(draw, self._singly[1]))
             return
         grant = draw.grant
         call = self._open.get(key := (grant.job, grant.rollout // draw.brief.per_shard))
@@ -55,6 +68,23 @@ class ShardCrew(Crew):
         call.join(draw, now)
         self._extend(call)
 
+    def _go_on(self, block: Block) -> None:
+        draw = block.next_draw(next(self._ids))
+        self._blocks[draw], self.unplaced[draw.grant.id] = block, draw
+
+    def _hear_block(self, draw: Draw) -> None:
+        block = self._blocks[draw]
+        seated, block.seated.process = block.seated, draw.process
+        if draw.end:
+            del self._blocks[draw]
+            if not (end := block.hear(draw.end)):
+                return self._go_on(block)
+            seated.end = end
+            self._note_member(seated)
+        elif seated.started_at is None:
+            seated.started_at = draw.started_at
+            self._note(seated)
+
     def forget(self, draw: Draw, now: float) -> None:
         if not draw.end:
             self.stop(draw, now)
@@ -64,7 +94,7 @@ class ShardCrew(Crew):
     def recall(self, draw: Draw, now: float) -> None:
         if not (call := draw.call):
             super().recall(draw, now)
-        elif not draw.end and call.started_at is None:
+        elif not draw.end and call.started_at is None and draw.started_at is None:
             super().recall(call, now)
 
     def stop(self, draw: Draw, now: float, end: Ended | None = None) -> None:
@@ -144,7 +174,9 @@ class ShardCrew(Crew):
             draw.culprit.tell_at = draw.tell_at
 
     def _pass_on(self, draw: Draw) -> None:
-        if not isinstance(draw, ShardCall):
+        if draw in self._blocks:
+            self._hear_block(draw)
+        elif not isinstance(draw, ShardCall):
             self._note(draw)
         elif (end := draw.end) and (culprit := draw.culprit):  # its process has been found spoilt
             if culprit.end and culprit.end.kind is Happened.FAILED and culprit.seconds is None:

@@ -19,6 +19,7 @@ enum { GRANTED = 1, DENIED = 2, SCORED = 4 };                       /* as in `mo
 enum { CONFLICTING = 1, AVERAGED = 4, OUTDATED = 8, SENT_ROW = 32 }; /* as in `model.draws.Sent` */
 enum { STAGE = 7, SHORT = 8, HAS_LATER = 16 };                      /* this and the next three are as in `table` */
 enum { IN_FIRST = 1, LINKED = 2, HAS_SCORE = 4, MAY_BE_SHORT = 8, HAS_LIST = 16 };
+enum { IS_SHORT = 2 };                                              /* as in `model.draws` */
 enum { FIRST = 1, LATER = 2, SENT = 4 };
 enum { NO_TEXT, ALL_TEXT, TRACES };
 enum { PLACED, MALFORMED, NO_MEMORY, SKIPPED };
@@ -279,7 +280,8 @@ static void merge(Rows *self, Row row, const char *scores, const char *text) {
     store(self, cell, &row, scores, text, hash, old_hash);
     if (!row.draw)
         self->marks[row.rollout] =
-            (self->marks[row.rollout] & HAS_LATER) | row.stage | (row.stage == SCORED && is_short(self, scores) ? SHORT : 0);
+            (self->marks[row.rollout] & HAS_LATER) | row.stage |
+            (row.stage == SCORED && (is_short(self, scores) || (row.cut_short && row.suspect & IS_SHORT)) ? SHORT : 0);
     self->top_epoch = row.epoch > self->top_epoch ? row.epoch : self->top_epoch;
 }
 
@@ -623,7 +625,8 @@ typedef struct {
 } Output;
 
 static inline void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw, int flags) {
-    size_t trace_bytes = out->with_text || cell->suspect & SENT_ROW ? cell->trace_bytes : 0;
+    int has_figures = cell->suspect & SENT_ROW || (cell->stage == SCORED && cell->cut_short); /* in its trace */
+    size_t trace_bytes = out->with_text || has_figures ? cell->trace_bytes : 0;
     size_t uri_bytes = out->with_text == ALL_TEXT ? cell->uri_bytes : 0, size = uri_bytes + trace_bytes;
     if (!out->rows) {
         out->count++, out->text_bytes += size, add_key(&out->runners, cell->runner);

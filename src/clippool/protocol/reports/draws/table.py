@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.model.draws import DRAW, DrawRows, Draws, Runner, Stage
+from clippool.model.draws import DRAW, IS_SHORT, DrawRows, Draws, Runner, Stage
 from clippool.model.rollouts import Layout
 from clippool.protocol.reports import values
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
@@ -26,6 +26,7 @@ from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.sealed import SealedDraws, blocks_to_read
 from clippool.protocol.reports.draws.voiding import Flags, after_redos, void_rows
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.summed import are_summaries
 from clippool.protocol.reports.values import RedoDecision
 
 Numbers = NDArray[np.intp]  # of rollouts, ascending
@@ -58,6 +59,7 @@ class Completion(NamedTuple):
     is_complete: Flags  # by rollout
     short: Numbers  # the complete rollouts that lack some score
     short_scores: NDArray[np.float64]
+    summaries: Draws = Draws()  # of those, the rows that are
 
 
 class DrawTable:
@@ -318,7 +320,7 @@ class DrawTable:
                 is_complete |= marks & STAGE == int(Stage.SCORED)
                 are_unsure |= marks >= SHORT
             numbers = are_unsure.nonzero()[0]
-            short, scores = numbers[:0], np.zeros((0, self.metrics))
+            short, scores, summaries = numbers[:0], np.zeros((0, self.metrics)), Draws()
             if len(numbers):
                 draws = self.shown(numbers, with_text=False)
                 counted = drawn_of(draws.array, STILL_RUNNING).counted
@@ -327,13 +329,16 @@ class DrawTable:
                     draws.score_matrix.take(counted, axis=0),
                 )
                 is_complete[complete], are_short = True, np.isnan(scores).any(axis=1)
+                if (is_summary := are_summaries(own := draws.array.take(counted))).any():
+                    are_short |= is_summary & (own["suspect"] >= IS_SHORT)
+                    summaries = draws.take(counted[is_summary & are_short])
                 short, scores = complete[are_short].astype(np.intp), scores[are_short]
-            self._completion = as_of, Completion(is_complete, short, scores)
+            self._completion = as_of, Completion(is_complete, short, scores, summaries)
         return self._completion[1]
 
     def unscored(self) -> Numbers:
         """The rollouts that may have lost a draw, and have no score that counts."""
-        marks, (is_complete, short, scores) = self._marks(), self.completion()
+        marks, (is_complete, short, scores, _) = self._marks(), self.completion()
         lacks_score = ~is_complete
         lacks_score[short[np.isnan(scores).all(axis=1)]] = True
         numbers: Numbers = (lacks_score & ((marks == int(Stage.LOST)) | (marks >= HAS_LATER))).nonzero()[0]
