@@ -137,3 +137,11 @@ def test_a_job_with_new_seeds_lists_the_draws_that_an_earlier_job_left_unfinishe
     job.rows, job.runners = {key: row._replace(epoch=0) for key, row in old.rows.items()}, old.runners
     world.load(job)
     assert world.end() and (result_of(job).redrawn or {}) == ({"error": 1} if top_ups else {})
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("seed", range(4))
+def test_any_form_of_function_is_raced(form, seed):
+    world = Agents([1] * 4, form, lambda worker, *_: (1.0, 0.04 if worker else 400), seed, turn_s=0.05)
+    job = world.submit(24, 5, seeded=True)
+    assert world.finish(most_s=10) and not result_of(job).redrawn

@@ -57,7 +57,8 @@ def review(state: State, running: Running, now: float) -> None:
     worker = running.worker[at]
     may_copy = is_last_wave[job] & ~(state.workers.runs_shards[worker] & (jobs.per_shard[job] > 1))
     copies.ask(state, rows[is_missing[worker] & may_copy & is_young], RESERVE)
-    _ask_within_budget(state, rows[is_doubted[worker] & may_copy], HUNG)
+    at = where(is_doubted[worker] & may_copy & ~draws.has_failed[rows])
+    _ask_within_budget(state, rows[at[age_s[at] > _usual_s(state, group[at])]], HUNG)
     copies.ask(state, rows[jobs.may_hedge[job] & _are_hung(state, rows)], HUNG)
     at = where(may_race[job])
     _ask_within_budget(state, rows[at[age_s[at] > _usual_s(state, group[at])]], RACE)
@@ -122,9 +123,19 @@ def settle(state: State, now: float) -> None:
     is_overtaken = is_decided[family] & ~is_needless
     if state.runs.count:  # a stop ends the whole call, so it waits until none of that is needed
         run, is_stopped = draws.run[rows], is_needless | is_overtaken
-        is_kept = is_stopped & (totals(run, is_stopped, state.runs.capacity) < state.runs.open)[run]
+        needed = state.runs.open - totals(run, is_stopped, state.runs.capacity)
+        # But a call that is overtaken gives back the rollouts that it has not begun.
+        is_waiting = (draws.phase == OPEN) & (draws.told == 0) & ~draws.is_along
+        is_waiting[rows[is_stopped]] = False
+        waiting = totals(draws.run, is_waiting, state.runs.capacity)
+        needed -= waiting * (totals(run, is_overtaken, state.runs.capacity) > 0)
+        is_kept = is_stopped & (needed > 0)[run] & (run > 0)
         families.has_news[family[is_kept]] = True
         is_needless, is_overtaken = is_needless & ~is_kept, is_overtaken & ~is_kept
+        # Those are retries, which `retries` keeps from a worker that has lost a draw and never scored.
+        draws.has_failed[np.isin(draws.run, run[is_overtaken & (run > 0)])] = True
+        losers = draws.worker[rows[is_overtaken & (run > 0)]]
+        state.workers.streak[losers] = np.maximum(state.workers.streak[losers], 1)
     _stop(state, rows[is_needless], Cause.PREEMPTED, now)
     _stop(state, rows[is_overtaken], Cause.OVERDUE, now)
 
