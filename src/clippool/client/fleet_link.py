@@ -61,6 +61,8 @@ class _Connection(Framed):
         self._timer: asyncio.TimerHandle | None = None  # while the gate owes an answer
         self.connection_made(transport)
         transport.set_protocol(self)
+        if hasattr(transport, "max_size"):  # asyncio would map 256 KiB afresh for each read
+            transport.max_size = 65536
 
     def open(self, channel: Channel) -> None:
         self._channels.append(channel)

@@ -26,6 +26,7 @@ STALLED_S = 1.0
 
 _records = msgspec.json.Decoder(Record).decode_lines
 _encode = msgspec.json.Encoder().encode
+_buffer = memoryview(bytearray(16 * READ_BYTES))  # `os.read` would map as much afresh for each call
 
 
 class _Child:
@@ -100,7 +101,7 @@ class _Child:
     def records(self) -> list[Event]:
         """All that it wrote before this call. No pipe holds more than this read asks for."""
         with contextlib.suppress(BlockingIOError):
-            self._unread += os.read(self.journal, 16 * READ_BYTES)
+            self._unread += _buffer[: os.readv(self.journal, [_buffer])]
         whole, _, self._unread = self._unread.rpartition(b"\n")
         try:
             records: list[Event] = [*_records(whole)]

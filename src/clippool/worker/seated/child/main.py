@@ -56,7 +56,7 @@ class _Listener:
     def read_lines(self) -> bytes | None:
         """None once the worker has gone."""
         with contextlib.suppress(ConnectionError):
-            if data := self._parent.recv(1 << 18):
+            if data := self._parent.recv(1 << 16):
                 self._unread += data
                 end = self._unread.rfind(b"\n", -len(data)) + 1
                 lines, self._unread = self._unread[:end], self._unread[end:]
