@@ -342,6 +342,13 @@ def test_one_that_is_over_closes_at_once_if_its_coverage_allows(scored, closed_b
     assert (cluster.result(A).closed_by, cluster.result(A).rollout_coverage) == (closed_by, scored / 8)
 
 
+def test_one_that_has_given_up_a_whole_shard_does_not_say_that_all_were_counted():
+    cluster = Cluster.with_job()
+    cluster.write(NAMES, [*scores(range(6)), *(Row(at, scores=(math.nan,)) for at in (6, 7))], is_over=True)
+    cluster.run()
+    assert (cluster.result(A).closed_by, list(cluster.result(A).missing)) == ("map_ended", [3])
+
+
 def test_a_quick_copy_completes_no_rollout_while_its_first_draw_runs():
     cluster = Cluster.with_job(min_coverage=1)
     cluster.write(NAMES, [*scores(range(7)), Row(7, GRANTED), Row(7, draw=1, scores=(1,))])

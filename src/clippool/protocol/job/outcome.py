@@ -188,11 +188,12 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = pooled or _without_figures(entry.spec, reports)
     has_versions = note.task_code and (is_led or entry.versions)  # 0.15's fingerprints are none
+    has_given_up = sealed.cause == "all_shards" and entry.spec.task and result.missing
     result = replace(
         result,
         failures=list(map(untimed, note.failures)),
         failed_shards=_failed_shards(sealed, [one.shard for one in failures]),
-        closed_by=result.closed_by or sealed.cause,
+        closed_by=result.closed_by or ("map_ended" if has_given_up else sealed.cause),
         earlier_results=entry.spec.earlier_results,
         closed_at=iso_time(closed_ms),
         redone=redone(sealed.redos),

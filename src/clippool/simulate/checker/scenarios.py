@@ -129,7 +129,7 @@ async def by_workers(team: Team) -> None:
         redundancy=random.choice(["hedge", "none", "replicate:2", "parity:2+1"]),
     )
     job = await team.submit(spec)
-    await team.send([honest(job, 0) | {"n": 5}])  # it has no ticket
+    await team.send([honest(job, 0) | {"n": 5}])  # only its workers may report
     await team.result(job)
 
 
