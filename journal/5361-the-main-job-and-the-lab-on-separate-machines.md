@@ -9,3 +9,7 @@ It also hides TLS, a real network, and disks that are not shared. So:
 2. Do they carry the whole lab through its lost zone, with every gate?
 
 The smallest cluster for the first is three nodes of four cores and five machines of eight for the workers, as in [5000](5000-where-the-time-went-in-0-15.md). The second needs one of those five.
+
+The first lab showed stalls, and its load was short of cores. So a third question went to one machine of 32 cores, which is how the targets are stated (three nodes on 12 cores):
+
+3. With those stalls fixed, what holds back the whole lab's latency, and what do its nodes spend their time on?
