@@ -76,7 +76,7 @@ def decide_redos(
     left, worker, runners = _holders_by_cell(job.table)  # `left` loses each redo's cells
     sources = ChainMap({key: source_of(one) for key, one in runners.items()}, names.by_key)
     has_singles, kept = job.table.has_singles, job.table.kept_for_coverage()
-    decisions, work, draws = list[RedoDecision](), 0, job.table.draws.bare()
+    decisions, work, (draws, untouched) = list[RedoDecision](), 0, _draws_at_stake(job)
     sent, draws = draws.array.compress(are_sent(draws.array)), of_leaders(draws)
     are_disputed = np.zeros(len(sent), bool)
     for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
@@ -133,8 +133,10 @@ def decide_redos(
                 keeps_coverage=known_format >= COVERAGE_FORMAT and not (job.spec.task or job.spec.stop),
             )
         )
-        if draws.rows:
-            decisions[-1] = _with_draws(layout, draws, [*job.redos, *decisions], left)
+        if job.table.draws.count > job.table.draws.sent_count:
+            seen = left.copy()
+            seen[layout.shards : layout.losses_from] |= untouched
+            decisions[-1] = _with_draws(layout, draws, [*job.redos, *decisions], seen)
         work += (
             REDO_WORK
             + DRAW_WORK * job.table.draws.count
@@ -153,6 +155,16 @@ def decide_redos(
     return Proposal(decision) if carried.is_empty else Proposal(decision, carried)
 
 
+def _draws_at_stake(job: JobReplica) -> tuple[Draws, NDArray[np.bool_]]:
+    """The rows of the rollouts that the waiting redos may change, and which of the others are complete."""
+    table, asked = job.table.draws, list(job.notes.redos.values())
+    if not table.count:
+        return Draws(metrics=table.metrics), np.zeros(0, bool)
+    are_touched = table.touched_by(asked, (name for one in asked for name in one.workers))
+    draws = table.take(are_touched.nonzero()[0], with_text=False)
+    return draws, table.completion().is_complete & ~are_touched
+
+
 def _holders_by_cell(table: Table) -> tuple[NDArray[np.bool_], NDArray[np.uint64], Mapping[int, Runner]]:
     """As `Holders`, with the runner of each rollout's best sent row, and with those runners."""
     (has, worker), layout = (padded(column, table.cells) for column in Holders.of(table)), table.layout
@@ -164,18 +176,14 @@ def _holders_by_cell(table: Table) -> tuple[NDArray[np.bool_], NDArray[np.uint64
 
 
 def _with_draws(
-    layout: Layout, draws: Draws, redos: list[RedoDecision], left: NDArray[np.bool_]
+    layout: Layout, draws: Draws, redos: list[RedoDecision], seen: NDArray[np.bool_]
 ) -> RedoDecision:
     """The last of the redos, which also tells of the counted draws that it voids and keeps."""
     before, after = (
         drawn_of(after_redos(draws, some, layout.per_shard).array, STILL_RUNNING).counted
         for some in (redos[:-1], redos)
     )
-    redo, seen, lost = (
-        redos[-1],
-        left.copy(),
-        draws.array.take(np.setdiff1d(before, after, assume_unique=True)),
-    )
+    redo, lost = redos[-1], draws.array.take(np.setdiff1d(before, after, assume_unique=True))
     seen[layout.shards :][draws.array["rollout"].take(after)] = True
     is_void, is_named = np.zeros(layout.rollouts, bool), np.zeros(layout.shards, bool)
     paint(is_named, shards_of(redo), True)

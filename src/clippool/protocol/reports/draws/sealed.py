@@ -18,7 +18,7 @@ from clippool.model.spans import Ints
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws._rows import BLOCK, Rows
 from clippool.protocol.reports.draws.ages import ages_in
-from clippool.protocol.reports.draws.voiding import after_redos
+from clippool.protocol.reports.draws.voiding import Flags, after_redos
 from clippool.protocol.reports.leaves import LEAF, Leaves, leaves_of
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.values import RedoDecision
@@ -27,13 +27,12 @@ ALL_TEXT, TRACES = 1, 2  # what `Rows.gather` copies
 LINKED = 2  # in the mark of a rollout's sent rows, if they may be rivals
 
 
-def blocks_to_read(rows: Rows, redos: Sequence[RedoDecision], ages: bytes) -> Ints:
+def blocks_to_read(rows: Rows, may_be_void: Flags, ages: bytes) -> Ints:
     """Those whose rows a result may show otherwise than the table holds them."""
     sizes = np.frombuffer(rows.sizes(), np.int64)
-    if rows.count > rows.sent and any(one.request for one in redos):
-        return sizes.nonzero()[0]
     rivalled = (np.frombuffer(rows.sent_marks(), np.uint8) & LINKED).astype(bool).nonzero()[0]
-    blocks = distinct(np.append(rivalled, np.frombuffer(ages, AGE)["rollout"]) // BLOCK)
+    aged = np.frombuffer(ages, AGE)["rollout"]
+    blocks = distinct(np.concatenate([rivalled, may_be_void.nonzero()[0], aged]) // BLOCK)
     return blocks[blocks < len(sizes)]
 
 
@@ -53,10 +52,11 @@ class SealedDraws:
         layout: Layout,
         metrics: int,
         ages: bytes,
+        to_read: Ints,
     ) -> None:
-        """`rows` are frozen. `runners` may have others too, and may gain more."""
+        """`rows` are frozen. `runners` may have others too, and may gain more. See `blocks_to_read`."""
         self._rows, self._known, self._redos, self._layout = rows, runners, redos, layout
-        self.metrics, self.ages = metrics, ages
+        self.metrics, self.ages, self._to_read = metrics, ages, to_read
         self.count = rows.count  # with any rivals that it does not show
         self._leaves: Leaves | None = None
         self._whole: Draws | None = None
@@ -143,8 +143,8 @@ class SealedDraws:
         leaves = np.empty(len(sums := np.frombuffer(self._rows.sums(), np.uint64)), LEAF)
         leaves["block"], leaves["sum"] = np.arange(len(sums)), sums
         leaves["size_bytes"] = np.frombuffer(self._rows.sizes(), np.uint64)
-        if len(blocks := blocks_to_read(self._rows, self._redos, self.ages)):
-            for numbers in self._in_parts(blocks, values.SLICE_BYTES):
+        if len(self._to_read):
+            for numbers in self._in_parts(self._to_read, values.SLICE_BYTES):
                 shown = leaves_of(self._shown(numbers))
                 leaves[shown["block"]] = shown
                 yield

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.draws import DRAW, IS_SHORT, DrawRows, Draws, Runner, Stage
+from clippool.model.note import RedoRequest
 from clippool.model.rollouts import Layout
 from clippool.protocol.reports import values
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
@@ -26,6 +27,7 @@ from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.sealed import SealedDraws, blocks_to_read
 from clippool.protocol.reports.draws.voiding import Flags, after_redos, void_rows
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.redone import paint, shards_of
 from clippool.protocol.reports.summed import are_summaries
 from clippool.protocol.reports.values import RedoDecision
 
@@ -77,6 +79,7 @@ class DrawTable:
         self.redos: Sequence[RedoDecision] = ()  # its job's own list
         self.sealed_ages = b""  # as AGE, in order: those that the proposed result shows
         self._completion: tuple[tuple[int, int], Completion] | None = None
+        self._voidable: tuple[tuple[int, int], Flags] | None = None
 
     def close(self) -> None:
         self._rows.clear()
@@ -291,11 +294,31 @@ class DrawTable:
         numbers = ((marks == int(Stage.GRANTED)) | (marks >= HAS_LATER)).nonzero()[0].astype("<u4")
         return np.frombuffer(self._rows.gather(numbers.tobytes(), b"", False, True)[0], DRAW)
 
+    def run_by(self, workers: Iterable[str]) -> Flags:
+        """By rollout: whether one of these workers has a row in it."""
+        return np.frombuffer(self._rows.run_by(self._runners.keys_of(workers).tobytes()), bool)
+
+    def touched_by(self, redos: Sequence[RedoDecision | RedoRequest], workers: Iterable[str]) -> Flags:
+        """By rollout: whether it is in a shard that these name, or has a row of these workers."""
+        are_named = np.zeros(self._layout.shards, bool)
+        for redo in redos:
+            paint(are_named, shards_of(redo), True)
+        found = self.run_by(workers)
+        return found | are_named.repeat(self._layout.per_shard) if are_named.any() else found
+
+    def voidable(self) -> Flags:
+        """By rollout: whether its job's redos may have voided a draw of it. Most have voided few."""
+        as_of, redos = (self.changes, len(self.redos)), [one for one in self.redos if one.request]
+        if not (redos and self.count > self.sent_count):
+            return np.zeros(self.rollouts, bool)
+        if not self._voidable or self._voidable[0] != as_of:
+            self._voidable = as_of, self.touched_by(redos, (name for one in redos for name in one.without))
+        return self._voidable[1]
+
     def first_scores(self, first: int = 0, end: int | None = None) -> Flags:
         """For these rollouts, unless the table is empty: whether its draw 0 is scored, and not void."""
         are_scored: Flags = self._marks()[first:end] & STAGE == int(Stage.SCORED)
-        if any(one.request for one in self.redos):
-            numbers = are_scored.nonzero()[0]
+        if self.count and len(numbers := (are_scored & self.voidable()[first:end]).nonzero()[0]):
             firsts = self.take(first + numbers, bytes([FIRST]) * len(numbers), with_text=False)
             are_scored[numbers] = ~void_rows(firsts.array, firsts.runners, self.redos, self._layout.per_shard)
         return are_scored
@@ -312,13 +335,10 @@ class DrawTable:
         as_of = self.changes, len(self.redos)
         if not self._completion or self._completion[0] != as_of:
             is_complete, are_unsure = self.have_sent(HAS_SCORE), self.have_sent(MAY_BE_SHORT)
-            if self.count > self.sent_count and any(one.request for one in self.redos):
-                is_complete |= self.first_scores()
-                are_unsure |= self._marks() >= SHORT
-            elif self.count > self.sent_count:
-                marks = np.frombuffer(self._rows.leading_marks(), np.uint8)
-                is_complete |= marks & STAGE == int(Stage.SCORED)
-                are_unsure |= marks >= SHORT
+            if self.count > self.sent_count:
+                marks, may_be_void = np.frombuffer(self._rows.leading_marks(), np.uint8), self.voidable()
+                is_complete |= (marks & STAGE == int(Stage.SCORED)) & ~may_be_void
+                are_unsure |= (marks >= SHORT) | may_be_void
             numbers = are_unsure.nonzero()[0]
             short, scores, summaries = numbers[:0], np.zeros((0, self.metrics)), Draws()
             if len(numbers):
@@ -356,9 +376,9 @@ class DrawTable:
 
     def swayed_by(self, workers: Set[str]) -> list[Runner]:
         """These workers' runners that may sway the result, by a scored or lost draw that is not void."""
-        if not self.count:
+        if not (self.count and len(numbers := self.run_by(workers).nonzero()[0])):
             return []
-        draws = self.take(np.arange(self.rollouts), with_text=False, is_settled=True)
+        draws = self.take(numbers, with_text=False, is_settled=True)
         if not (named := {key: one for key, one in draws.runners.items() if one.is_among(workers)}):
             return []
         rows = draws.array
@@ -373,8 +393,11 @@ class DrawTable:
     @property
     def bytes_to_seal(self) -> int:
         """Of the rows that a digest must read, since a result shows them otherwise than they are held."""
-        blocks = blocks_to_read(self._rows, self.redos, self.sealed_ages)
+        blocks = self._blocks_to_read()
         return int(np.frombuffer(self._rows.sizes(), np.int64).take(blocks).sum())
+
+    def _blocks_to_read(self) -> Numbers:
+        return blocks_to_read(self._rows, self.voidable(), self.sealed_ages)
 
     def _frozen(self) -> SealedDraws:
         return SealedDraws(
@@ -384,6 +407,7 @@ class DrawTable:
             self._layout,
             self.metrics,
             self.sealed_ages,
+            self._blocks_to_read(),
         )
 
     def sealed(self) -> Draws:
