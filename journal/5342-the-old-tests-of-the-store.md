@@ -11,7 +11,7 @@ A matcher and a host are now one leader, so cases that told them apart, or a bus
 | quiet draws go on ageing; their news cannot reach | ages: `long_draws_go_on_ageing`, `frames_cannot_reach` |
 | dies alone with its host | ages: the same limit on the lean. Those draws now keep their ages, so they are not `unaccounted` |
 | brief draws of an idle fleet | ages: the same, with no allowance for 0.05 s. Late news is not a case, since a frame carries its own clock. Nor is the median age, since an age is that of the last frame and is never extrapolated |
-| **test_redone_losses:** the first eight, and `redos_take_away` | redos: the same, with the real `after_redos`. "Saved whole" is a list function. That one redo suffices is the replicas' (`test_draw_replicas`, and the net's "wrong redo") |
+| **test_redone_losses:** the first eight, and `redos_take_away` | redos: the same, with the real `after_redos`. **`one_shard_each` failed:** a named shard's running draws were dropped unlisted. Fixed. "Saved whole" is a list function. That one redo suffices is the replicas' (`test_draw_replicas`, and the net's "wrong redo") |
 | before format 12 | `test_older_losses`, since only stored lists lack their workers |
 | a lone death | redos: the same |
 | forgotten copies | Copies' scores are now kept, so stopped ones must keep their ages: [5221](5221-the-old-tests-of-policies.md) |
@@ -41,4 +41,4 @@ A matcher and a host are now one leader, so cases that told them apart, or a bus
 | **seeded/fleet.py,** and tasks in `singles.py` | `tasks/`, which gained shard functions, `replicate`, `parity`, goals, groups, `without_shards`, peeks, liars and both planted bugs. It has no top-ups, and no garbled fragments (`tests/fleet/test_parity.py`) |
 
 The net's oracle now allows four things, which other changes of this release made true: a copy is stopped once an earlier draw is scored; a draw is overdue sooner than 1 s just before a deadline;
-a shard function's failure gives up the rest of its shard; and a redo that is repeated after its job's deletion gets `Conflict`.
+a shard function's failure gives up the rest of its shard; and a redo that is repeated after its job's deletion gets `Conflict`. Its histories count no such stopped copy as a loss.

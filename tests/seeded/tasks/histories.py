@@ -23,7 +23,10 @@ SYNC_S = 0.02  # for a write to reach its disk
 
 
 def losses(rows):
-    return Counter(row.cause for row in rows if row.stage == Stage.LOST and row.cause != Cause.OVERDUE)
+    """Less the copies that were stopped since an earlier draw had been scored, which no result lists."""
+    scored = {(row.story.id, row.rollout): row.draw for row in reversed(rows) if row.stage == Stage.SCORED}
+    listed = (row for row in rows if row.draw <= scored.get((row.story.id, row.rollout), row.draw))
+    return Counter(row.cause for row in listed if row.stage == Stage.LOST and row.cause != Cause.OVERDUE)
 
 
 class GrantArrivesAfterItsDenial(History):

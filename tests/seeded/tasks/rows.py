@@ -165,7 +165,8 @@ def _check_loss(story, row, oracle):
     worker, verdict = row.worker, _verdict_on(story, row)
     require(verdict, "wrong loss", story, f"no leader wrote {row}")
     if row.cause in (Cause.OVERDUE, Cause.SLOW_WORKER):
-        is_late = row.seconds >= 1 or verdict.at > story.accepted_at + story.spec.deadline_s - 1
+        waited_s = verdict.at - row.run.started_at if row.run else 0
+        is_late = waited_s >= 1 - SLACK_S or verdict.at > story.accepted_at + story.spec.deadline_s - 1
         require(row.cause == Cause.SLOW_WORKER or is_late, "wrong loss", story, row)
         return
     window = verdict.at - LOOK_BACK_S, verdict.at
