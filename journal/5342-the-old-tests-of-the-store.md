@@ -26,7 +26,7 @@ A matcher and a host are now one leader, so cases that told them apart, or a bus
 | a shard that is left out starts afresh | The net resumes with `without_shards`, and checks each list |
 | not `seeded` | `test_seeded` ([5221](5221-the-old-tests-of-policies.md)) |
 | checkpoints until the longest deadline | No versions are left to overflow |
-| **test_handover** | handover: the same |
+| **test_handover** | `test_evidence`: `a_new_leader_holds_the_job`; handover: all three, the same. **The first failed:** a new leader that got a job's last scores closed it before the suspect had called, at 0.28 for 0.5. Fixed |
 | **test_unheard** | unheard: `dies_before_a_new_leader_hears_it` |
 | **test_late_orders** (3) | unheard: `of_two_copies`. The lower number counts, which is fixed before either starts, so no clock decides. Reserves: `test_policies` (`heard_again`, `false_alarm`) |
 | **test_held_upgrade, test_mixed_releases, test_older_readers** | No earlier node or worker runs beside this release. `test_stopping` and `test_running_draws` check the stop, the refusal and the listed draws |
@@ -37,7 +37,7 @@ A matcher and a host are now one leader, so cases that told them apart, or a bus
 | **test_cut_links**, **test_cut_by_deadline** | The net's `LinkIsCut...` and `LastRolloutHangs...` |
 | **test_job_errors:** a rule that raises | `test_goals`: `rule_raises` |
 | **test_provenance:** a `from_job`'s failed shards | `test_older_losses`: `one_that_had_failed`. Only 0.15 noted a task's failures |
-| Tests that faked a format below 14, in `test_provenance` (2), `test_absences`, `test_verdicts`, `test_zones`, `test_shares_in_upgrade` (3) and `test_older_sdk` (2) | Deleted with those checks. `every_job_waits_until_the_cluster_has_been_upgraded` has the rule that is left |
+| Tests that faked a format below 14, in `test_provenance` (2), `test_absences`, `test_confirmed_close`, `test_verdicts`, `test_zones`, `test_shares_in_upgrade` (3) and `test_older_sdk` (2) | Deleted with those checks. `every_job_waits_until_the_cluster_has_been_upgraded` has the rule that is left |
 | **seeded/fleet.py,** and tasks in `singles.py` | `tasks/`, which gained shard functions, `replicate`, `parity`, goals, groups, `without_shards`, peeks, liars and both planted bugs. It has no top-ups, and no garbled fragments (`tests/fleet/test_parity.py`) |
 
 The net's oracle now allows four things, which other changes of this release made true: a copy is stopped once an earlier draw is scored; a draw is overdue sooner than 1 s just before a deadline;

@@ -86,15 +86,6 @@ def test_with_any_doubt_the_job_waits_just_as_long_as_with_no_check(doubt):
     run(in_doubt)
 
 
-def test_nobody_is_asked_until_every_node_is_upgraded(monkeypatch):
-    async def upgrading(world):
-        client = Client(world)
-        assert (await close(await begin(world)))[0] >= DRAIN_QUIET_S and not client.checks
-
-    monkeypatch.setattr(drain, "DRAIN_FORMAT", math.inf)
-    run(upgrading)
-
-
 @scenario
 async def test_a_sender_that_moves_is_asked_in_both_places_and_is_no_newcomer(world):
     first = Client(world)

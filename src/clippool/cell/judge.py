@@ -166,9 +166,8 @@ class Judge:
         has_work = totals(jobs.owner, is_dealt, len(state.eligibility.owners) + 1).take(jobs.owner) > 0
         jobs.is_held[:] = may_wait & (bool(self.found or self.pauses) | has_work & self._lack_evidence())
         if now < state.began_at + MISSED_S and np.count_nonzero(state.accounts.units) >= MIN_WORKERS:
-            jobs.is_held |= (
-                may_wait & is_unworked
-            )  # an earlier leader may have held it, for workers yet to call
+            # An earlier leader may have held it, for workers that have yet to call.
+            jobs.is_held |= may_wait & (is_unworked | jobs.was_begun & self.are_suspects().any())
         for account in where(self.are_suspects()).tolist():
             jobs.is_held |= self._await_check(account, may_wait, has_work, now)
 

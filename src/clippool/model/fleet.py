@@ -17,8 +17,6 @@ Standing = Literal[
 
 Name = TypeVar("Name", bound=str | UnsetType)
 
-DIGESTS_FORMAT = 13  # an earlier release would take a verdict's digests for names
-
 
 def digest_of(name: str) -> str:
     """A digest is its own."""

@@ -1,4 +1,4 @@
-"""Release 0.9 cannot decode a later cause of a doubt, or standing of a worker, so it is told the nearest."""
+"""The results of jobs that release 0.9 accepted have only the causes of doubt that it knew."""
 
 from typing import Any, TypeVar
 
@@ -6,19 +6,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 _NEAREST = {"redrawn": "missing", "workers_doubted": "workers_counted"}
-_DOUBT = b'{"cause":"%s","below":'
 
 Figures = TypeVar("Figures", bound=Struct)
-
-
-def json_with_older_causes(body: bytes) -> bytes:
-    for cause, nearest in _NEAREST.items():
-        body = body.replace(_DOUBT % cause.encode(), _DOUBT % nearest.encode())
-    return body
-
-
-def json_with_older_standings(workers: bytes) -> bytes:
-    return workers.replace(b'"standing":"doubted"', b'"standing":"suspect"')
 
 
 def with_older_causes(figures: Figures) -> Figures:

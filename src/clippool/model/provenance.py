@@ -22,7 +22,6 @@ from clippool.model.spec import key_of
 
 PROVENANCE_FORMAT = 8  # an earlier release can read only a worker's name
 LOST_BY_FORMAT = 12  # an earlier release would drop a lost draw's worker, and so change its report's key
-SUSPECT_FORMAT = 13  # an earlier release would drop `LostDraw.suspect` likewise
 
 LossCause = Literal[
     "preempted",  # its machine went with notice, or in a wave
@@ -187,11 +186,6 @@ def stamped(source: Source, token: str) -> Source:
 @lru_cache(maxsize=16_384)
 def _with_token(worker: str, token: str) -> Provenance:
     return Provenance(worker, token=token)
-
-
-def affects_result(source: Source) -> bool:
-    """Whether its worker's name alone would hide a lost draw from the result, or a worker from a redo."""
-    return not isinstance(source, str) and bool(source.lost or source.others)
 
 
 def extra_bytes(source: Source) -> int:

@@ -12,7 +12,7 @@ from clippool.model.ranges import ids_in
 from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.rows import Rows
 from clippool.model.samples import ADDED
-from clippool.model.spec import FORMAT, Spec
+from clippool.model.spec import Spec
 from clippool.model.submission import DECLARED_SCORES, SHARED_WITH_FROM_JOB, Submission, differences
 
 
@@ -47,7 +47,7 @@ def _as_begun(spec: Spec) -> Spec:
     return replace(spec, params={key: value for key, value in spec.params.items() if key != ADDED})
 
 
-def adds_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows], format: int = FORMAT) -> bool:
+def adds_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> bool:
     """Whether the job tops up the shards that it takes over. It is refused if it cannot keep single rollouts.
 
     With a task, a smaller `rollouts_per_shard` is refused, since that number decides each shard's seeds.
@@ -65,7 +65,7 @@ def adds_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows], format: int = 
         had = int(max(sizes, default=0))
     if not had or (most or 0) <= had:
         return False
-    if why := why_no_single_rollouts(spec, format):
+    if why := why_no_single_rollouts(spec):
         raise Invalid(
             f"from_job: job {spec.from_job} ran {had:,} rollouts a shard, and none can be added to reach a "
             f"rollouts_per_shard of {most:,}: {why}. Submit it without from_job"

@@ -16,7 +16,6 @@ from clippool.reducer.ports import Clock
 from clippool.reducer.senders import Senders
 from clippool.reducer.tasks import Tasks
 
-DRAIN_FORMAT = 9  # an earlier release cannot read `Drain`
 GRACE_S = 0.005  # before it asks, for a worker that reports just after its scheduler has seen it finish
 # A worker may keep a report from its reporter until later still. In a smaller job, one or two such matter.
 MIN_SHARDS = 2 / TRICKLE_SHARE
@@ -37,12 +36,7 @@ class Drainer:
     def _on_map_ended(self, job: JobReplica) -> None:
         peers = self._peers
         is_first = self._replica.map.placement_of(job.key).reducers[0] == peers.name
-        if (
-            is_first
-            and peers.known_format >= DRAIN_FORMAT
-            and not job.spec.task
-            and job.spec.shards >= MIN_SHARDS
-        ):
+        if is_first and not job.spec.task and job.spec.shards >= MIN_SHARDS:
             self._tasks.once(("drain", job.key), self._drain, job)
 
     async def _drain(self, job: JobReplica) -> None:

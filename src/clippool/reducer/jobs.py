@@ -439,13 +439,12 @@ class Jobs:
         await self._confirm_not_deleted(old)
         stored, (late, failed_late) = await self.stored(old), await self._with_failures(old)
         self.check_not_deleted(old)  # or its late reports may have been erased meanwhile
-        known_format = self._maps.current.known_format
 
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
             counted = replace(with_sent_packed(Layout.of(old.spec), stored), stamps=b"")
             on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
             spec = spec_taking_over(asked, old.spec, on_offer)
-            tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array], known_format)
+            tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array])
             spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
             (failed := FailedShards()).merge(old.failed)
             failed.add(failed_late)

@@ -11,8 +11,6 @@ from clippool.protocol.reports.values import RedoDecision
 from clippool.reducer.process import Reducer
 from clippool.storage.encoding import unpack_reports
 
-ADD_LATE_FORMAT = 13  # an earlier release does not know `AddLate`
-
 
 class MergeOpen(msgspec.Struct, tag="merge_open"):
     """Answered with the job's redos once the copy is on disk, or with None if that job is not open here."""

@@ -156,7 +156,7 @@ class JobReader:
         is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now, guess_s)
         delays = Delays(quiet_s, is_overdue, is_overdue and self._times.is_rerun_overdue(cursor, age_s, now))
         doubted = self._doubts.in_job(found.owner, sources_in(reports), found.doubted)
-        facts = delays, _failed_before(found, answer), doubted, self._maps.current.known_format
+        facts = delays, _failed_before(found, answer), doubted
         listed = await self._offload(
             costs.pooling_work(
                 spec, costs.weight_of(spec, reports), wanted, spec, answer, loop, limit, *facts

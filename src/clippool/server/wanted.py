@@ -23,7 +23,6 @@ from clippool.protocol.reports.sources import for_pooling
 from clippool.reducer.looking import reports_in
 from clippool.stopping import Advice, Rule, Scores, waiting
 
-LOOP_FORMAT = 8  # an earlier release refuses a position inside a redo, and drops a failure's time
 _PLACES = 2**20  # over `MAX_SHARDS`
 MAX_REDOS_AT_ONCE = 4_095  # so that a position fits a JSON number
 MAX_POSITION = _PLACES * _PLACES * (MAX_REDOS_AT_ONCE + 1) - 1
@@ -88,7 +87,6 @@ def wanted(
     delays: Delays,
     ever_failed: Failed,
     doubted: frozenset[str],
-    known_format: int,
 ) -> Wanted:
     """Redone shards come first, and then new ones.
 
@@ -118,7 +116,7 @@ def wanted(
             return loop.answer([], len(awaited), spec.close == "hold" or len(lacking) == len(failed))
 
     again = lacking[(lacking < start) & (is_void & ~is_void_later)[rule.order[lacking]]]
-    if len(again) > limit and known_format >= LOOP_FORMAT:
+    if len(again) > limit:
         loop = loop._replace(redos=through - loop.generation, redone_to=int(again[limit]))
         return loop.answer(rule.order[again[:limit]].tolist(), len(awaited), False)
     room = max(limit - len(again), 0) if through == len(redos) else 0

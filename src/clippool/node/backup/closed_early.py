@@ -23,7 +23,7 @@ from clippool.protocol.reports.reruns import have_failed
 from clippool.protocol.reports.singles import are_complete, seen_of, shards_of_cells
 from clippool.protocol.reports.uncounted import uncounted
 from clippool.protocol.reports.values import CONFLICTING, NO_REPORTS, Closed, Entry, Reports
-from clippool.server.open_jobs import ADD_LATE_FORMAT, AddLate
+from clippool.server.open_jobs import AddLate
 from clippool.server.supervised import Export, Listing, ListJobs
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.index import Keys, row_hashes
@@ -92,8 +92,6 @@ async def add_late(
         late.insert(0, Reports(b"".join(rows), {0: ""}, len(entry.spec.metric_names) or 1))
     if not late:
         return None if has_every_redo else False
-    if now.map.known_format < ADD_LATE_FORMAT:
-        return False
     taken = 0
     for node, index in holders:
         with suppress(Unavailable):

@@ -24,7 +24,7 @@ from clippool.node.backup.packs import Piece, Standing, only
 from clippool.node.backup.reach import Reach
 from clippool.protocol.job.verdicts import OWN_REDO, kept_out
 from clippool.protocol.messages import Copy, encode
-from clippool.protocol.reports.reruns import FORGOTTEN_FORMAT, as_forgotten
+from clippool.protocol.reports.reruns import as_forgotten
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
 from clippool.server.open_jobs import MergeOpen, shared_steps
@@ -78,8 +78,6 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     if any(some.draws.rows for some in sent):
         reports = await _less_held(operator, holders, placement.quorum, entry, redos, reports)
     if entry.spec.task and (new := await _new_scores(operator, holders, entry, redos, reports)):
-        if now.map.known_format < FORGOTTEN_FORMAT:
-            return False
         # They are of the draws that ended first, and the record of the others' starts is lost.
         rows = ((one.at_ms, unpack_reports(one.value)) for one in pieces if one.kind == "reports")
         last_ms = max(at_ms for at_ms, some in rows if _has_any(entry, some, new))

@@ -28,7 +28,6 @@ from clippool.protocol.reports.values import CONFLICTING, Entry, Losses, Reports
 Failed = bytes | None
 
 MAX_KEPT_LOSSES = 100_000  # they go in one decision, which replicas send whole
-FORGOTTEN_FORMAT = 13  # an earlier release would ignore the shards in `as_forgotten`
 
 
 class FailedShards:
