@@ -13,7 +13,8 @@ from clippool.wire.fleet import Do
 from clippool.wire.work import MAX_BEAT_S
 
 ANSWER, ORDER = np.dtype(fleet.ANSWER.fields), np.dtype(fleet.ORDER.fields)
-GATHER_S = 0.05  # after a frame, its answer waits up to this long for orders that are being saved
+# After a frame, its answer waits for the orders that are being saved: so long, and two usual saves more.
+GATHER_S, MAX_GATHER_S = 0.05, 0.25
 NO_MESSAGES = Messages(np.zeros(0, np.uint64), np.zeros(0, np.intp), b"")
 FIRST_SEATS = 8
 
@@ -29,7 +30,8 @@ def answers(state: State, now: float) -> Messages:
     is_due = workers.is_unanswered.copy()
     is_due[worker.compress(is_saved)] = True
     waiting = worker.compress(~is_saved)
-    is_due[waiting.compress(workers.asked_at.take(waiting) > now - GATHER_S)] = False
+    gather_s = min(GATHER_S + 2 * state.journal.save_s, MAX_GATHER_S)
+    is_due[waiting.compress(workers.asked_at.take(waiting) > now - gather_s)] = False
     is_due &= workers.is_linked
     is_sent, sent = is_saved & is_due.take(worker), NO_MESSAGES
     draws.owing.add(rows.compress(~is_sent))

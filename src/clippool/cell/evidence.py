@@ -76,11 +76,7 @@ def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weigh
     jobs, workers = state.jobs, state.workers
     if not state.records:
         return 0, []
-    state.records = [bytearray().join(state.records)]
-    kept = every = np.frombuffer(state.records[0], records.RECORD)
-    if only is not None:
-        kept = every.take(at := where(only.take(every["job"], mode="clip")))
-        every["token"][at] = 0
+    kept = state.records.all() if only is None else state.records.take(only)
     job, worker = kept["job"].astype(np.intp), kept["worker"].astype(np.intp)
     is_valid = (jobs.token.astype(np.uint32).take(job, mode="clip") == kept["token"]) & (kept["token"] > 0)
     is_valid &= kept["is_first"] | ~_are_whole(state, job := job * is_valid, worker)
@@ -104,7 +100,7 @@ def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weigh
     if only is None:
         is_valid[at] = False
         kept = kept.compress(is_valid & ~has_ended | is_unread)
-        state.records = [kept.tobytes()] if len(kept) else []
+        state.records.replace(kept)
         workers.has_records[:] = False
         workers.has_records[kept["worker"]] = True
     return len(job), found

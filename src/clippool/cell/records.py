@@ -5,23 +5,9 @@ import math
 import numpy as np
 
 from clippool.cell.columns import Array
+from clippool.cell.record_list import RECORD
 from clippool.cell.state import State
 from clippool.cell.tables import MIN_WORKERS
-
-RECORD = np.dtype(
-    [
-        ("began", np.float64),  # by its worker's clock
-        ("granted_at", np.float64),
-        ("score", np.float64),  # NaN if it has none
-        ("job", np.int32),
-        ("token", np.uint32),  # the last bits of its job's, or 0 once it is weighed
-        ("worker", np.int32),
-        ("shard", np.int32),
-        ("group", np.int16),
-        ("metric", np.uint8),  # its place among its job's sorted ones
-        ("is_first", bool),  # of its rollout's draws
-    ]
-)
 
 
 def judge_on(state: State, job: int, has_scores: bool) -> None:
@@ -48,4 +34,4 @@ def keep(state: State, rows: Array, values: Array | None = None) -> None:
     records["worker"], records["group"] = draws.worker.take(rows), draws.group.take(rows)
     records["shard"] = draws.rollout.take(rows) // jobs.per_shard.take(job)
     records["is_first"] = draws.draw.take(rows) == 0
-    state.records.append(records.tobytes())
+    state.records.add(records)

@@ -10,6 +10,7 @@ from clippool.cell.eligibility import Eligibility
 from clippool.cell.interface import TURN_S
 from clippool.cell.journal import Journal
 from clippool.cell.overdue import Overdue
+from clippool.cell.record_list import RecordList
 from clippool.cell.strikes import Strikes
 from clippool.cell.tables import (
     LISTED,
@@ -57,7 +58,7 @@ class State:
             int, list[str]
         ] = {}  # by token: the ids that workers give the job, which may differ
         self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
-        self.records: list[bytes | bytearray] = []  # as `records.RECORD`
+        self.records = RecordList()
         self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
         self.waivers = Shortlist()  # as `seeding` packs them
         self.adds = 0

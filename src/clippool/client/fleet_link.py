@@ -21,7 +21,7 @@ from clippool.wire.frames import Framed
 from clippool.wire.gate import HEAD, Kind, packet
 from clippool.wire.stream import Answer
 
-PING_AFTER_S = 0.3  # with no answer to a frame
+PING_AFTER_S = 0.5  # with no answer to a frame. A busy leader takes up to about 0.4 s
 PATIENCE_S, MAX_PATIENCE_S = 0.5, 10.0  # for the answer to a ping, or for a new connection
 RETRY_S, MAX_RETRY_S = 0.02, 1.0
 SETTLED_S = 10.0  # a connection that has lasted so long ends a run of failures
