@@ -79,3 +79,14 @@ def test_another_reducer_asks_a_replica_and_learns_of_an_error_itself(sent):
         assert isinstance(await peek_at(world, "n0/0"), Conflict)
 
     story()
+
+
+def test_a_peek_does_not_wait_for_a_replica_that_has_stopped():
+    @scenario
+    async def story(world):
+        await (await Leader(world).submit()).write(scores(range(800)))
+        world.processes["n0/0"].reducer.quorum.in_turn = lambda key: ["n1/0"]
+        world.processes["n1/0"].loop.paused, began_at = True, world.now
+        assert await peek_at(world, "n0/0") == (0.8, 0.5) and world.now - began_at < 2
+
+    story()
