@@ -146,8 +146,8 @@ class Found:
         """The weight that has no heir, that met a failed rollout, or that one heir has too much of."""
         tasks, sample, passed, timed = self.tasks, self._sample, self._passed, self.tasks.timed
         mean = self._survey.reports.x + tasks.mean
-        failed, censored = timed.has_failed.nonzero()[0], timed.is_censored.nonzero()[0]
-        within = self._sum(timed.report[failed], tasks.gain[failed] - 1) / tasks.n
+        failed, censored = tasks.failed, tasks.censored_at
+        within = self._sum(timed.report[failed], tasks.failed_gain - 1) / tasks.n
         replaced = self._sum(timed.report[censored], tasks.residual[censored]) / tasks.n
         filled_with = mean + (self.change + replaced) / np.maximum(self._moved, 1 / tasks.n)
         excess = np.where(

@@ -45,19 +45,18 @@ class Weights:
             timed = stand_ins.without_last(timed)
         self.timed, report = timed, timed.report
         self.n = np.maximum(by_report(report, timed.has_score) if count(left_out) else scored, 1.0)
-        self.gain = within_tasks(report, timed.is_censored, timed.passes_on, last := lasts(report))
+        gain = within_tasks(report, timed.is_censored, timed.passes_on, last := lasts(report))
         if self.favours_rollouts:
-            self.gain, last, shorter = in_turn(
-                report, timed.slot, timed.is_censored, timed.passes_on, self.gain
-            )
+            gain, last, shorter = in_turn(report, timed.slot, timed.is_censored, timed.passes_on, gain)
         else:
             shorter = np.where(last - np.append(-1, last[:-1]) > 1, last - 1, -1)
-        self.weight, at = self.gain.copy(), timed.passes_on.nonzero()[0]  # that each one keeps
+        self.failed, self.censored_at = timed.has_failed.nonzero()[0], timed.is_censored.nonzero()[0]
+        self.last_gain, self.failed_gain = gain[last], gain[self.failed]  # their W
+        self.weight, at = gain, timed.passes_on.nonzero()[0]  # that each one keeps
         self.weight[at] = ~timed.is_censored[at]
-        self.censored = by_report(report.compress(timed.is_censored), None)
+        self.censored = by_report(report[self.censored_at], None)
 
-        self.last = last
-        self.last_gain, self.last_is_censored = self.gain[last], timed.passes_on[last]
+        self.last, self.last_is_censored = last, timed.passes_on[last]
         self.crossing = self.last_gain - self.weight[last]  # the weight that each passes to other tasks
         self.report = own = report[last]
         self.alone_from = self.next_longest = timed.seconds[shorter] * (shorter >= 0)
@@ -89,10 +88,13 @@ class Tasks(Weights):
         )
         report, own = timed.report, self.report
         self.mean = by_report(report, timed.residual) / self.n  # less the report's own
-        self.residual = timed.residual - picked(self.mean, report)
+        self.residual = picked(self.mean, report)
+        np.subtract(timed.residual, self.residual, out=self.residual)
         if count(timed.has_score) < len(report):
             self.residual *= timed.has_score
         self.last_residual = self.residual[self.last]
         self.base = -self.last_residual / np.maximum(self.n[own] - 1, 1)  # b, less the mean
-        self.shift = by_report(report, (self.weight - 1) * self.residual) / self.n
+        moved = self.weight - 1
+        moved *= self.residual
+        self.shift = by_report(report, moved) / self.n
         self.shift += by_report(own, self.crossing * self.base) / self.n

@@ -151,7 +151,7 @@ class Rollouts:
     def shared(self) -> Shared:
         return Shared(self.slots.crews, self.by_slot[0][self.slots.shared])
 
-    @cached_property
+    @property
     def scored(self) -> tuple[Places, Ints, Floats]:
         """Each slot that has a score, its report, and the score less that report's mean."""
         slot, report = self.slots.scored, self.slots.report
@@ -161,7 +161,7 @@ class Rollouts:
     def farthest(self) -> Floats:
         """How far each report's farthest score lies from its mean."""
         _, report, residual = self.scored
-        return max_by(report, np.abs(residual), self.reports.count, 0.0)
+        return max_by(report, np.abs(residual, out=residual), self.reports.count, 0.0)
 
     def believed(self, side: int) -> float:
         """How far from its report's mean a single score is believed, where no range says."""
@@ -180,6 +180,6 @@ class Rollouts:
 
     @cached_property
     def _believed_ends(self) -> list[Floats]:
-        (slot, report, _), x, limit = self.scored, self.reports.x, self.believed(0)
+        slot, report, x, limit = self.slots.scored, self.slots.report, self.reports.x, self.believed(0)
         ends = (way * max_by(report, way * self.by_slot[0][slot], len(x), -np.inf) for way in (-1.0, 1.0))
         return [np.clip(end, x - limit, x + limit) for end in ends]

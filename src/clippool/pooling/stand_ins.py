@@ -43,7 +43,7 @@ class Timed(NamedTuple):
 
     def only(self, chosen: Mask | Ints) -> "Timed":
         at: Any = chosen.nonzero()[0] if chosen.dtype == bool else chosen
-        return Timed._make(picked(column, at) for column in self)
+        return Timed._make(picked(column, at) if len(column) else column for column in self)
 
     def in_order(self) -> "Timed":
         """The censored come first, so that a rollout of the same length ran at least as long."""
@@ -86,8 +86,9 @@ class StandIns:
 
     def _with_residuals(self, timed: Timed) -> Timed:
         if not len(scores := self.rollouts.by_slot[0]):
-            return timed
-        residual = scores.take(timed.slot) - picked(self.rollouts.reports.x, timed.report)
+            return timed._replace(residual=np.zeros(len(timed.slot)))
+        residual = scores.take(timed.slot)
+        residual -= picked(self.rollouts.reports.x, timed.report)
         if count(timed.has_score) < len(residual):
             residual *= timed.has_score
         if count(self.is_kind[WHOLE]):
@@ -95,7 +96,7 @@ class StandIns:
         return timed._replace(residual=residual)
 
     def _read_timed(self) -> Timed:
-        """In no order, and with residuals of 0."""
+        """In no order, and with no residuals yet."""
         rollouts, draws, rows = self.rollouts, self.rollouts.draws, self.rollouts.reports.rows
         has_score, lost, report = rollouts.slots.has_score, self._lost, rollouts.slots.report_of
         is_read = has_score.copy()
@@ -104,12 +105,16 @@ class StandIns:
             is_read &= self._is_timed.take(report)
         whole, slot = (~np.isnan(draws.whole_seconds[rows])).nonzero()[0], places_of(is_read)
         seconds = np.append(draws.whole_seconds[rows][whole], draws.slot_seconds[slot])
+
+        def after(of_whole: Any, of_slots: Any) -> Any:
+            return np.append(of_whole, of_slots) if len(whole) else of_slots
+
         found = Timed(
-            np.append(whole, report[slot]),
-            np.append(np.full(len(whole), -1), np.arange(len(report))[slot]),
+            after(whole, report[slot]),
+            after(np.full(len(whole), -1), np.arange(len(report))[slot]),
             seconds,
-            np.zeros(len(seconds)),
-            np.append(np.ones(len(whole), bool), has_score[slot]),
+            np.zeros(0),
+            after(np.ones(len(whole), bool), has_score[slot]),
             *np.zeros((4, len(seconds)), bool),
         )
 

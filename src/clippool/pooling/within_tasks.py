@@ -129,12 +129,16 @@ class WithinTasks:
         (self.part, report, self.runner, ran), sizes = shared.crews.parts, shared.crews.sizes
         self.rank = rank = ranks(shared.report, shared.score)
         self._squares = sum_by(shared.report, rank * rank, len(sizes))
-        self._n, self._m = n, m = picked(1.0 * sizes, report), 1.0 * ran
-        self.information = m * (n - m) / n
+        n = picked(1.0 * sizes, report)
+        self.information = n - ran
+        self.information *= ran
+        self.information /= n
         if count(is_named) < len(is_named):
             self.information *= picked(is_named, self.runner)
-        self._sums = sum_by(self.part, rank, len(m)) * (self.information > 0)
-        self.variances = self.information * picked(self._squares, report) / np.maximum(n - 1, 1)
+        self._sums = sum_by(self.part, rank, len(ran)) * (self.information > 0)
+        self.variances = picked(1.0 * self._squares, report)
+        self.variances *= self.information
+        self.variances /= picked(np.maximum(sizes - 1.0, 1), report)
         # These three are by worker.
         self._sum, self._variance, self._information = map(
             self.of_runner, (self._sums, self.variances, self.information)
@@ -152,8 +156,9 @@ class WithinTasks:
     def _third(self) -> Floats:
         """Each worker's third moment of T."""
         cubes = sum_by(self.shared.report, self.rank * self.rank * self.rank, len(self._squares))
-        n, cubes = self._n, picked(cubes, self.shared.crews.parts.report)
-        return self.of_runner(self.information * (n - 2 * self._m) * cubes / np.maximum((n - 1) * (n - 2), 1))
+        _, report, _, m = self.shared.crews.parts
+        n, cubes = picked(1.0 * self.shared.crews.sizes, report), picked(cubes, report)
+        return self.of_runner(self.information * (n - 2 * m) * cubes / np.maximum((n - 1) * (n - 2), 1))
 
     @cached_property
     def _is_in_runs(self) -> Mask:
@@ -305,7 +310,7 @@ class WithinTasks:
         rank, across, runner = rank / np.maximum(rest, 1), across / np.maximum(rest, 1), runner[at]
         weight = (
             rest
-            / (rest + self._m[self.part[at]])
+            / (rest + self.shared.crews.parts.size[self.part[at]])
             * (-2 * suspects[runner] * across < np.abs(self.gaps[runner]))
         )
         sums, information = (

@@ -27,7 +27,7 @@ def _are_own(rows: DrawRows) -> NDArray[np.bool_]:
 
 
 def has_own_draws(draws: Draws) -> bool:
-    return bool(_are_own(draws.array).any())
+    return bool(_are_own(draws.array[-1:]).any() or _are_own(draws.array).any())
 
 
 def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[Runner]) -> Note:

@@ -36,7 +36,6 @@ from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
 from clippool.protocol.reports.sources import Folds
 from clippool.protocol.reports.summed import further_runs
-from clippool.protocol.reports.summed_fold import has_summaries
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
 
@@ -172,11 +171,13 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         are_lacking[cut_off_rollouts(stored.draws) // (per_shard := Layout.of(entry.spec).per_shard)] = True
         failures = failures_in(stored.draws, per_shard, are_lacking)
         note = with_draws(note, stored.draws, failures, folds.runners())
-        if has_summaries(entry.spec, stored.draws):
+        if folds.has_summaries:
             note = replace(
                 note, rollouts_run={**note.rollouts_run, -1: further_runs(entry.spec, stored.draws)}
             )
+    has_history = entry.spec.task and sealed.redos and (stored.rows or has_sent(stored.draws))
     sealed = sealed._replace(reports=reports, note=note)
+    del stored  # so that pooling can use its memory
     failed = failed_before(entry, note)
     pooled = None if sealed.cause == "cancelled" else _final_result(sealed, folds, failed)
     if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
@@ -224,7 +225,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     )
     if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
         raise RuntimeError(f"the result of job {entry.id} does not read back")
-    if entry.spec.task and (stored.rows or has_sent(stored.draws)) and sealed.redos:
+    if has_history:
         return replace(closed, redos=Redos(history_of(Layout.of(entry.spec), sealed.redos).workers))
     return closed
 

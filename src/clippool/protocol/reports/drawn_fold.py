@@ -101,7 +101,7 @@ class DrawnFold:
             return found
 
         self._scores, self._seconds = (
-            spread(scores + 0.0, np.nan),
+            spread(np.add(scores, 0.0, out=scores), np.nan),
             spread(rows["seconds"][counted], np.nan),
         )
         self._lost = lost.only(counts.take(lost.rollout // self._size))

@@ -49,12 +49,13 @@ class Folds:
     ) -> None:
         stored = stored.for_folding()
         self._spec, self._stored, self._drawn = spec, stored, None
-        if has_summaries(spec, stored.draws):
+        self.has_summaries = has_summaries(spec, stored.draws)
+        if self.has_summaries:
             stored = with_whole_reports(spec, stored, open_as, only_complete, folded)
         if stored.is_empty:
             self._reports = Reports(metrics=len(spec.metric_names) or 1)
         elif not stored.rows and (not has_sent(stored.draws) if spec.task else are_plain(stored.draws)):
-            self._drawn = DrawnFold(spec, stored.draws, open_as, only_complete)
+            self._drawn, self._stored = DrawnFold(spec, stored.draws, open_as, only_complete), Reports()
             self._reports = Reports(self._drawn.rows.tobytes(), {}, stored.draws.metrics)
         else:
             cells = as_cells(spec, stored, open_as)
