@@ -136,6 +136,8 @@ def settle(state: State, now: float) -> None:
         draws.has_failed[np.isin(draws.run, run[is_overtaken & (run > 0)])] = True
         losers = draws.worker[rows[is_overtaken & (run > 0)]]
         state.workers.streak[losers] = np.maximum(state.workers.streak[losers], 1)
+    outrun = rows[is_needless & (jobs.copies[job[family]] > 1) & ~draws.is_follower[rows]]
+    np.add.at(state.workers.owed_firsts, draws.worker[outrun], 1 / (jobs.copies[draws.job[outrun]] - 1))
     _stop(state, rows[is_needless], Cause.PREEMPTED, now)
     _stop(state, rows[is_overtaken], Cause.OVERDUE, now)
 

@@ -74,13 +74,14 @@ def place(
     A seat may get neither. Under `replicate`, most are left for the copies of what is dealt now.
     """
     families, jobs, family = state.families, state.jobs, np.zeros(len(job), np.intp)
-    due, idle = _due(state, now), 0
+    due, idle, deck = _due(state, now), 0, jobs.undealt - jobs.kept_back
+    is_owed = _take_owed(state, worker, ((spread.copies > 1) & (deck > 0)).take(job))
     due = due[np.isin(families.job[due], job)]
     if is_by_shard:
         due, keys = _by_shard(state, due)
         due = due.compress(are_first(keys))
     for _ in range(ROUNDS):
-        seats, due = state.random.permutation(where(family == 0)), due[families.wanted[due] > 0]
+        seats, due = state.random.permutation(where((family == 0) & ~is_owed)), due[families.wanted[due] > 0]
         if idle == IDLE_ROUNDS or not (len(seats) and len(due)):
             break
         due = state.random.permutation(due)
@@ -94,11 +95,20 @@ def place(
         families.wanted[own] -= 1
 
     rest, rank = where(family == 0), np.full(len(job), -1)
+    rest = rest.take(np.lexsort((~is_owed.take(rest), job.take(rest))))
     own, counts = job[rest], np.bincount(job[rest], minlength=jobs.capacity)
-    deck = jobs.undealt - jobs.kept_back
     rank[rest] = np.where(ranks(own) < np.minimum(-(-counts // spread.copies), deck)[own], ranks(own), -1)
     families.due_at[due[(counts > deck * spread.copies)[families.job[due]]]] = now + PASS_S
     return family, rank
+
+
+def _take_owed(state: State, worker: Array, may_go_first: Array) -> Array:
+    """By seat. Otherwise the quickest worker takes nearly every first draw, and nobody's scores check it."""
+    owed, is_owed = state.workers.owed_firsts, np.zeros(len(worker), bool)
+    seats = where(may_go_first & (owed.take(worker) >= 1))
+    own, firsts = np.unique(worker.take(seats), return_index=True)
+    owed[own], is_owed[seats.take(firsts)] = 0, True
+    return is_owed
 
 
 def _by_shard(state: State, own: Array) -> tuple[Array, Array]:

@@ -240,6 +240,7 @@ class WorkerTable(Table):
     moved_at = column(np.float64)  # when it was last free, or another worker last scored
     has_passed = column(bool)  # it has gone on, since that was long ago
     allowance = column(np.float64, math.inf)  # of grants. It is finite only while it is hasty
+    owed_firsts = column(np.float32)  # first draws under `replicate`, for its copies that were stopped
     streak = column(np.intp)  # of failures, since its last score
     failed_s = column(np.float32, math.inf)
     failing_since = column(np.float64, math.inf)  # its first failure since then, even in an outage
