@@ -36,11 +36,10 @@ def test_a_killed_worker_costs_only_its_running_rollouts(client, name, hire):
 
     result, started = job.result(90), noted("started")
     assert len(started) == 35 and set(started[:27]) & set(started[27:]) == set(started[24:27])
-    # If the draws were brief, the stalled slots were also cleared for their shards' later rollouts.
-    stalled = started[24:27]
-    cleared = {(id, later) for id, epoch in stalled for later in range(epoch, 5)} - set(started[:24])
-    listed = {(one.shard + 1, one.rollout + 1) for one in job.rollouts() if one.lost}
-    assert set(stalled) <= listed <= cleared
+    # If the draws were brief, the worker also held grants that it had not begun.
+    listed = {(one.shard + 1, one.rollout + 1): one.lost[0] for one in job.rollouts() if one.lost}
+    assert listed.keys() & set(started[:27]) == set(started[24:27])
+    assert {listed[one].cause for one in listed.keys() - set(started[:27])} <= {"preempted"}
     assert (sum(result.redrawn.values()), result.rollouts) == (len(listed), 32)
     assert result.estimate - result.age_correction == pytest.approx(0.5)
     logs = {uri: read_eval_log(uri) for uri in {one.uri for one in job.rollouts()}}

@@ -50,6 +50,18 @@ def test_a_job_gives_the_harnesss_own_figures(client, name, start, tmp_path, off
         assert found[way]["metrics"] == {"exact_match": {"value_range": [0, 1]}}
 
 
+@pytest.mark.slow
+def test_an_lm_eval_job_keeps_each_score_of_a_batch(client, name, start, tmp_path, offline):
+    rows = (json.dumps({"question": f"q{at}", "answer": f"a{at * (at != 3)}"}) for at in range(4))
+    (tmp_path / "echo.jsonl").write_text("\n".join(rows))
+    (tmp_path / "echo.yaml").write_text(TASK.format("echo"))
+    start("clippool", "worker", "--task", task := "tests.harnesses.quiz:cached", **offline)
+    start("tests.harnesses.quiz", "cached", **offline).wait()
+    job = client.submit(name, task=task, **json.loads((tmp_path / "found.json").read_text())["cached"])
+    job.result(120)
+    assert list(job.rollouts().to_pandas().exact_match) == [1, 1, 1, 0]
+
+
 @pytest.mark.parametrize(("metric", "documents"), [("diff", 817), ("acc", 816)])
 def test_graded_documents_weigh_alike_whatever_their_shards_spread(
     start, tmp_path, offline, metric, documents

@@ -1,15 +1,12 @@
 """Open bugs of workers and of the connectors to harnesses."""
 
 import asyncio
-import json
 import os
 import signal
 
 import pytest
 
 from tests.cell.test_versions import after_a_deployment
-from tests.harnesses.conftest import start  # noqa: F401
-from tests.harnesses.test_lm_eval import TASK, offline  # noqa: F401
 from tests.known_issues.test_bounds import known
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
@@ -17,19 +14,6 @@ from tests.worker.seated.rig import rig_of
 from tests.worker.seated.test_neighbours import ANY, DECLARED, PLAIN
 
 pytestmark = pytest.mark.slow
-
-
-@known("a function that returns a list has its shard saved as one mean")
-@pytest.mark.integration
-def test_an_lm_eval_job_keeps_each_score_of_a_batch(client, name, start, tmp_path, offline):  # noqa: F811
-    rows = (json.dumps({"question": f"q{at}", "answer": f"a{at * (at != 3)}"}) for at in range(4))
-    (tmp_path / "echo.jsonl").write_text("\n".join(rows))
-    (tmp_path / "echo.yaml").write_text(TASK.format("echo"))
-    start("clippool", "worker", "--task", task := "tests.harnesses.quiz:cached", **offline)
-    start("tests.harnesses.quiz", "cached", **offline).wait()
-    job = client.submit(name, task=task, **json.loads((tmp_path / "found.json").read_text())["cached"])
-    job.result(120)
-    assert list(job.rollouts().to_pandas().exact_match) == [1, 1, 1, 0]
 
 
 @known("nothing takes back the word that a rollout is planned")

@@ -133,7 +133,7 @@ def test_a_shard_may_give_more_scores_than_it_has_seeds(submit, size):
 
 @SHARD_FUNCTIONS
 def test_unscored_rollouts_of_unsized_shards_keep_a_job_open(submit):
-    job = submit(5, {"more": 99, "unscored": 30}, min_coverage=0.9)
+    job = submit(5, {"more": 99, "unscored": 30, "fails": 1}, min_coverage=0.9)
     wait_for(lambda: job.status().progress.map_ended)
     progress = job.status().progress
     assert 0.69 < progress.rollout_coverage < 0.72 and len(progress.short) == 5

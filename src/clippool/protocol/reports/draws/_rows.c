@@ -234,6 +234,8 @@ static Cell *find(Rows *self, uint32_t rollout, uint32_t draw, int may_add) {
     return memset(link_at(self, added) + 1, 0, sizeof *cell);
 }
 
+#define SUMS_TOO_FEW(row) ((row)->cut_short && (row)->suspect & IS_SHORT)
+
 static int is_short(const Rows *self, const char *scores) {
     int found = 0;
     for (Py_ssize_t at = 0; at < self->metrics; at++) {
@@ -281,7 +283,7 @@ static void merge(Rows *self, Row row, const char *scores, const char *text) {
     if (!row.draw)
         self->marks[row.rollout] =
             (self->marks[row.rollout] & HAS_LATER) | row.stage |
-            (row.stage == SCORED && (is_short(self, scores) || (row.cut_short && row.suspect & IS_SHORT)) ? SHORT : 0);
+            (row.stage == SCORED && (is_short(self, scores) || SUMS_TOO_FEW(&row)) ? SHORT : 0);
     self->top_epoch = row.epoch > self->top_epoch ? row.epoch : self->top_epoch;
 }
 
@@ -781,7 +783,7 @@ static PyObject *leading_marks(Rows *self, PyObject *none) {
         for (; next; next = link_at(self, next)->next) {
             const Cell *cell = (const Cell *)(link_at(self, next) + 1);
             if (cell->stage == GRANTED || cell->stage == SCORED)
-                marks = cell->stage | (cell->stage == SCORED && is_short(self, cell->scores) ? SHORT : 0);
+                marks = cell->stage | (cell->stage == SCORED && (is_short(self, cell->scores) || SUMS_TOO_FEW(cell)) ? SHORT : 0);
         }
         PyBytes_AS_STRING(found)[rollout] = marks & ~HAS_LATER;
     }
