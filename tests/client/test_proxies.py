@@ -15,11 +15,13 @@ import numpy as np
 import pytest
 
 import clippool
+from clippool.client.fleet_dial import connect
 from clippool.client.transport.address import Access
 from clippool.node import config
 from clippool.node.local import LocalCluster
 from clippool.worker import process
 from clippool.worker.process import _own_address
+from tests.worker.crew import wait_for
 
 pytestmark = pytest.mark.integration
 
@@ -120,7 +122,8 @@ def test_a_job_through_nginx(cluster, tmp_path, name, setup):
             clippool.Client(url, cluster.tokens["read"]) as reader,
         ):
             reader.reporter().report(name, 0, 0.5, 10, 20)
-    assert ("POST /v1/records" in (tmp_path / "access.log").read_text()) == (setup != "upgrade")
+    for call in "POST /v1/records", "POST /v1/fleet":
+        assert (call in (tmp_path / "access.log").read_text()) == (setup != "upgrade")
 
 
 @needs_nginx
@@ -194,6 +197,61 @@ def test_a_node_is_lost_behind_nginx(tmp_path, fault):
                 reporter.report("job", shard, 0.5, 10, 20)
                 time.sleep(0.002)
         assert job.result(120).coverage == 1
+
+
+LONG_TEXTS = """
+import asyncio, os, clippool
+
+@clippool.rollout
+async def run(rollout):
+    rollout.set_uri("é" * 2000)
+    open(f"began/{rollout.shard}.{rollout.attempt}", "w").close()
+    while not os.path.exists("go"):
+        await asyncio.sleep(0.2)
+    return 1
+"""
+
+
+@needs_nginx
+def test_a_worker_behind_nginx_outlasts_each_node_and_hands_in_more_than_a_body_holds(tmp_path):
+    (tmp_path / "long.py").write_text(LONG_TEXTS)
+    (began := tmp_path / "began").mkdir()
+    command = [sys.executable, "-m", "clippool", "worker", "--task", "long:run", "--concurrency", "600"]
+    with (
+        LocalCluster(tmp_path / "cluster", reducers=1) as cluster,
+        nginx(tmp_path, cluster.urls, "keepalive") as url,
+        clippool.Client(cluster.urls, cluster.token, timeout=120) as client,
+        subprocess.Popen(command, cwd=tmp_path, env=cluster.env() | {"CLIPPOOL_URL": url}) as worker,
+    ):
+        try:
+            job = client.submit("job", shards=600, rollouts_per_shard=1, deadline_s=600, task="long:run")
+            wait_for(lambda: len(os.listdir(began)) == 600)
+            for node in cluster.names:
+                cluster.start(*cluster.names)
+                cluster.wait_healthy()
+                cluster.kill(node)
+                wait_for(lambda: job.status().progress.workers == 1)
+            (tmp_path / "go").touch()
+            result = job.result(120)
+            assert (result.rollouts, result.redrawn, len(os.listdir(began))) == (600, {}, 600)
+        finally:
+            worker.kill()
+
+
+@pytest.mark.parametrize("status", [403, 408, 413])
+def test_a_refusal_that_no_node_gave_does_not_end_a_worker(status):
+    async def answer(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        head = f"HTTP/1.1 {status} No\r\nContent-Type: text/html\r\nContent-Length: 6\r\n\r\n"
+        writer.write(f"{head}<html>".encode())
+
+    async def main():
+        async with await asyncio.start_server(answer, "127.0.0.1", 0) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            await connect(Access.of(url, "token", None).addresses()[0])
+
+    with pytest.raises(clippool.Unavailable, match=f"{status}|proxy"):
+        asyncio.run(main())
 
 
 @needs_nginx

@@ -198,7 +198,7 @@ def test_workers_stop_at_the_look_and_carry_on_with_only_what_is_new(crew):
 
 def test_a_held_task_is_redone_and_every_rollout_is_counted(crew):
     crew.hire("a", "b")
-    params = {"3": "raise", "bad_attempts": 1}
+    params = {"3": "raise", "only_once": str(crew.folder)}
     job = crew.submit(10, params, close="hold", redundancy="none", min_coverage=0.8)
     wait_for(lambda: job.status().progress.coverage == 1)
     assert job.status(wait=1).status == "running"

@@ -2,7 +2,6 @@
 
 import asyncio
 import importlib
-import math
 import os
 import random
 import signal
@@ -29,8 +28,15 @@ def run(shard):
     for seed in shard.rollout_seeds:
         time.sleep(params.get("rollout_s", 0) * float(os.environ.get("SLOWNESS", 1)))
         yield score(seed)
-        if shard.attempt < params.get("bad_attempts", math.inf):
+        if not (params.get("only_once") and has_misbehaved(params["only_once"], shard)):
             yield from misbehave(params.get(str(shard.index)))
+
+
+def has_misbehaved(folder, shard):
+    """A shard's first call need not have the `attempt` 0, since a grant may be taken back."""
+    had = (mark := Path(folder, f"misbehaved-{shard.index}")).exists()
+    mark.touch()
+    return had
 
 
 def misbehave(how):

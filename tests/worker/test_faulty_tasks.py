@@ -120,7 +120,8 @@ def test_the_seed_shuffles_the_shards(crew, tmp_path):
     crew.hire("a")
     orders = []
     for turn, seed in enumerate((1, 1, 2)):
-        crew.submit(40, {"order": str(tmp_path / str(turn))}, seed=seed, redundancy="none").result(TIMEOUT_S)
+        spec = {"seed": seed, "redundancy": "none", "max_running": 1}  # grants that go together have no order
+        crew.submit(40, {"order": str(tmp_path / str(turn))}, **spec).result(TIMEOUT_S)
         orders.append(list(map(int, (tmp_path / str(turn)).read_text().split())))
     blocks = [[set(order[at : at + 10]) for at in range(0, 40, 10)] for order in orders]
     assert blocks[0] == blocks[1] != blocks[2]

@@ -105,13 +105,14 @@ def test_failing_shards_cost_three_attempts_and_their_errors_reach_the_team(crew
         "finite",
         "value_range",
     ]
-    assert all(word in failure.error for word, failure in zip(words, result.failures, strict=True))
+    for word, failure in zip(words, result.failures, strict=True):
+        assert word in failure.error
     assert all(3 <= Counter(shard for shard, *_ in crew.attempts())[shard] <= 7 for shard in range(1, 6))
 
 
 def test_a_shard_that_fails_or_hangs_once_is_retried(crew):
     crew.hire("a")
-    ways = {"1": "raise", "2": "crash", "3": "hang", "bad_attempts": 1}
+    ways = {"1": "raise", "2": "crash", "3": "hang", "only_once": str(crew.folder)}
     job = crew.submit(6, ways, redundancy="none", cleanup_s=2)
     lost = [[(draw.rollout, draw.cause) for draw in report.lost] for report in crew.exact_reports(job)]
     assert lost == [[], [(1, "error")], [(1, "crashed")], [(1, "timeout")], [], []]

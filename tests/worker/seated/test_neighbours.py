@@ -7,6 +7,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from clippool.wire.fleet import Do
 from tests.worker.seated.rig import rig_of
 
 pytestmark = pytest.mark.integration
@@ -354,7 +355,7 @@ async def test_an_output_that_is_closed_or_never_read_fails_no_rollout(is_closed
         os.dup2(kept, 1)
 
 
-async def test_a_job_that_keeps_crashing_its_process_is_kept_from_other_jobs():
+async def test_a_job_that_keeps_crashing_its_process_is_kept_from_other_jobs_until_it_scores():
     async with rig_of(ANY) as rig:
         crashers = rig.add(3, "os.abort()")
         rig.leader.queue.clear()
@@ -364,3 +365,8 @@ async def test_a_job_that_keeps_crashing_its_process_is_kept_from_other_jobs():
             await rig.ended([row])
         assert [row.outcome for row in crashers] == ["FAILED CRASHED", "FAILED CRASHED", "HANDED_BACK"]
         assert neighbour[0].kind is None
+        rig.leader.order(Do.STOP, neighbour[0])
+        await rig.ended(neighbour)
+        assert await rig.ended(rig.add(params="pass", id="j1")) == ["SCORED"]
+        await rig.started(rig.add(params="await until('never')"))
+        assert await rig.ended(rig.add(params="pass", id="j1")) == ["SCORED"]
