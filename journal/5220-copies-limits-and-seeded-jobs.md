@@ -33,6 +33,7 @@ What failed:
 - A copy of a rollout that had killed its worker killed another: 13 workers died where 7 had. Such a rollout now gets none, and a family passes on its deaths.
 - Copies went to workers that had themselves missed a beat.
 - Races began past the 99th percentile, which one slow worker's draw sets in a small job: 80 s against a limit of 73. They begin past the 90th.
+- A race against a generator was never decided, since its call had other grants. Once those were given back, they went to the same slow worker.
 - The time to a deadline came from the wall clock. After all nodes had been down, copies would have overtaken first draws long before it. It now comes with the claim.
 
 ## Lost draws of a `seeded` job

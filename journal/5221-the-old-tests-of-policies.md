@@ -7,7 +7,7 @@ The scripted workers run single rollouts, where most old ones ran whole shards. 
 |---|---|
 | **test_policies** | |
 | a_healthy_fleet; workers_in_step; hedging_finishes; a_long_shard; a_dead_workers_shard; copies_go_to (2); workers_that_die_early; a_very_long_shard; a_pause_of_the_whole_fleet; a_worker_whose_link_keeps_dropping | test_policies, same. Copies are counted by grants, as before. The last two are shorter: 4 rollouts a shard, and 6 drops |
-| uneven_rollouts; an_uneven_pair; a_worker_that_turns_slow | Same, on 3 seeds of 8, 3 shards of 30 and 3 times of 19. Shards are no longer dealt whole, so the others are alike |
+| uneven_rollouts; an_uneven_pair; a_worker_that_turns_slow | Same, on 3 seeds of 8, 3 shards of 30 and 3 times of 19. All 8 seeds and 30 shards passed once |
 | slow_workers_that_lost_their_races | test_policies: slow_workers_hold_up_no_replicated_job |
 | a_seeded_shard_that_shows_no_progress; seeded_replication; a_dead_and_a_slow_worker; a_hung_worker_loses | test_seeded, same limits. The second takes the three times of death in turn |
 | the_seed_sets_the_order; a_job_that_cannot_save | test_dealing: shards_come_in_the_seeds_order, a_job_that_cannot_save |
@@ -15,7 +15,7 @@ The scripted workers run single rollouts, where most old ones ran whole shards. 
 | a_new_scheduler_takes_up; shards_that_a_team_redoes | test_histories: draws_run_on_through_a_takeover, a_redo_stops_void_draws |
 | a_scheduler_that_was_paused; a_shard_that_takes_each_worker_down | test_losses: a_leader_that_stands_still, a_rollout_that_kills_its_workers |
 | **test_limits**, all 8 | test_limits, same. **Looser:** each owner runs 4.5 of its 6, not 5 ([5220](5220-copies-limits-and-seeded-jobs.md)) |
-| **test_shares**, all 15 | test_shares, same, some on smaller jobs |
+| **test_shares**, all 15 | test_shares, same, some on smaller jobs. **Looser:** several_cannot_vouch allows 10 of two jobs and 6 of one, not 5 of each |
 | **test_order**, 6 | test_order, same. older_jobs has jobs of 30 |
 | a_job_with_a_version | test_dealing: a_job_runs_only_on_workers_of_its_owner_and_version |
 | **test_urgent_work**: urgent_letters; only_a_jobs_last_scores | There are no letters, and a turn hears all frames at once |
@@ -30,7 +30,7 @@ The scripted workers run single rollouts, where most old ones ran whole shards. 
 | at_the_deadline_shards_report | test_policies: a_deadline_finds_all_saved_scores |
 | the_only_worker_runs_the_stand_in | test_policies, same, with times divided by 10 |
 | **test_hung_scores**, all 8; **test_set_up**, both | test_hangs, same. still_learns checks the scores, in place of a private percentile |
-| **test_failures**: a_shard_that_raises; assignments_that_are_lost; workers_that_always_fail; always_hangs; an_outage; a_job_of_one_shard; bad_shards_that_fail_last; a_few_workers; a_job_that_always_fails; retry_later | test_stalls, same. The outage of 600 s is of 60 s on most fleets, and a_few_workers has 20 seeds of 100 |
+| **test_failures**: a_shard_that_raises; assignments_that_are_lost; workers_that_always_fail; always_hangs; an_outage; a_job_of_one_shard; bad_shards_that_fail_last; a_few_workers; a_job_that_always_fails; retry_later | test_stalls, same. The outage of 600 s is of 60 s on most fleets, and a_few_workers has 20 seeds of 100. Both passed once at full size |
 | a_bad_shard_gets_max_attempts | test_failures: a_failing_rollout_is_retried_elsewhere |
 | copies_that_fail_one_after_another | test_policies, same |
 | a_burst_of_failures | There is no outbox. Each lost draw's row has its error: test_failures: a_failing_rollout_is_retried_elsewhere |
@@ -57,7 +57,7 @@ The scripted workers run single rollouts, where most old ones ran whole shards. 
 | **worker/test_limits_on_cluster**, **stopping**, **coding** | Unchanged |
 | **worker/test_group** (3), **test_revoked_tokens**, test_bad_news's and test_long_uris's tests of parity | fleet/test_parity |
 | worker/test_rollouts_on_cluster: parity_carries | **Changed:** the link is mended once the gated rollout has counted, since a cut-off worker gets no new grants |
-| test_first_draws's, test_grants's and test_paying_once's tests of `seeded` and `replicate` | test_seeded, test_policies |
+| test_first_draws's, test_grants's and test_paying_once's tests of `seeded` and `replicate` | test_seeded, test_policies, test_copies_under_faults (400 seeds passed once) |
 
 `job.lost` in the scripted store now leaves out copies that come after their rollout's score, as a result does.
 test_redos's the_stopped_copies_of_a_redone_workers_rollouts_have_no_age asked for a rule that biases by 1.4 standard errors here. test_policies' copies_that_stand_in_for_a_banned_workers_draws replaces it.
