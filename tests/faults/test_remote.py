@@ -36,7 +36,7 @@ def test_a_recorded_load_passes_and_its_forgeries_do_not(tmp_path):
 
     done = subprocess.run([*SIMULATE, "check", records, "--forge", "--json"], capture_output=True)
     summary = json.loads(done.stdout)
-    assert (summary["violations"], summary["release_lacks"]) == ([], [])
+    assert summary["violations"] == []
     assert set(summary["forgeries_not_caught"]) <= NEED_RARE_JOBS
     assert min(summary["seen"][what] for what in ("redone", "taken over", "run by workers")) > 0
     assert b"gave 20" in subprocess.check_output([*SIMULATE, "check", records, "--job", "check-1-0-0"])

@@ -81,8 +81,6 @@ def print_check(title: str, summary: dict[str, Any]) -> None:
     fields.append(
         ("calls", ", ".join(f"{status}: {number:,}" for status, number in summary["calls"].items()))
     )
-    if summary["release_lacks"]:
-        fields.append(("not checked", f"{', '.join(summary['release_lacks'])}, which the release lacks"))
     if "tracebacks_in_logs" in summary:
         fields.append(("nodes' logs", count(summary["tracebacks_in_logs"], "traceback")))
     if "forgeries_not_caught" in summary:

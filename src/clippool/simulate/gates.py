@@ -125,7 +125,7 @@ def _as_sent(load: Workload, sends: Sends, honest: Rows) -> set[CountedReport]:
             None if precision == math.inf else precision,
             n,
             worker_name(sender),
-            lost=(RETRIED,) if attempt and not load.older else None,
+            lost=(RETRIED,) if attempt else None,
         )
         for (_, shard, attempt, x, precision, n), sender in rows
     }

@@ -213,18 +213,14 @@ def run_round(
 
 
 def _as_the_cluster_takes(load: Workload) -> Workload:
-    """An older release has another estimator. Before 0.4.0, it also has another stream, and no `expect`."""
+    """An older release has another estimator."""
     url, _, ca = Access.of(None, None, None)
     opener = build_opener(HTTPSHandler(context=trusting(ca)))
     with (
         contextlib.suppress(OSError),
         opener.open(f"{url[0].rstrip('/')}/openapi.json", timeout=10) as schema,
     ):
-        if b'"expect"' not in (text := schema.read()) and (
-            load.close == "expect" or load.transport != "json"
-        ):
-            raise Invalid("a release before 0.4 needs --transport json, and has no --close expect")
-        return replace(load, older=json.loads(text)["info"]["version"] != __version__)
+        return replace(load, older=json.load(schema)["info"]["version"] != __version__)
     return load
 
 

@@ -51,8 +51,8 @@ def newest_logs(folder: Path, *, ledger: bool) -> list[Path]:
 
 
 def archives(folder: Path) -> list[Path]:
-    """Where each reducer keeps closed jobs: a folder, or in release 0.3.0 a file."""
-    return _some([*folder.glob("reducer-*/archive"), *folder.glob("reducer-*/archive.db")], "archive", folder)
+    """Where each reducer keeps closed jobs."""
+    return _some(list(folder.glob("reducer-*/archive")), "archive", folder)
 
 
 def delete(path: Path) -> None:

@@ -84,5 +84,4 @@ def _describe(history: History) -> Json:
         "reports": dict(fates.most_common()),
         "calls": dict(Counter(str(call.status or "no answer") for call in history.calls).most_common()),
         "seen": seen,
-        "release_lacks": sorted(history.lacking),
     }

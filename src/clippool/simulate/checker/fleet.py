@@ -36,7 +36,6 @@ class Fleet:
             "CLIPPOOL_TOKEN": recorder.token("report"),
             "PYTHONPATH": os.pathsep.join(filter(None, path)),
         }
-        self._forms = ["shard"] if release else ["shard", "rollout"]
         self._waiting = [collections.defaultdict[str, list[Json]](list) for _ in range(PROCESSES)]
         self._recent = [collections.deque[tuple[float, str, list[Json]]]() for _ in range(PROCESSES)]
         self._wake = [asyncio.Event() for _ in range(PROCESSES)]
@@ -70,7 +69,7 @@ class Fleet:
             await process.wait()
 
     async def run_task_worker(self, index: int) -> None:
-        form = self._forms[index % len(self._forms)]
+        form = "rollout" if index % 2 else "shard"
         at_once = "--concurrency" if form == "rollout" else "--slots"
         options = ["--task", shard_task.NAME, at_once, "3", "--zone", f"z{index}"]
         while True:

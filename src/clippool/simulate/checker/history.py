@@ -246,13 +246,8 @@ class History:
         return max(least - most, 0)
 
     @cached_property
-    def lacking(self) -> set[str]:
-        """The features that the cluster's release did not have when a load began."""
-        return {feature for note in self.noted("start") for feature in note.sent["lacking"]}
-
-    @cached_property
     def had_older_release(self) -> bool:
-        return bool(self.lacking) or any(note.sent.get("is_older") for note in self.noted("start"))
+        return any(note.sent.get("is_older") for note in self.noted("start"))
 
     def accepted_before(self, when: float) -> set[str]:
         return {job.id for job in self.jobs.values() if job.views and job.views[0].t1 < when}

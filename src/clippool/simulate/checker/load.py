@@ -46,41 +46,41 @@ READ_EVERY_S, READ_TIMEOUT_S, READS_PER_CONNECTION = 0.04, 1, 40
 SWEEP_LANES, SWEEP_TRIES = 32, 20
 MAX_SWEEP_FAILURES = 64  # the run has failed by then, and the rules will say that the rest was not served
 
-# Each scenario's weight, and the word in the API's schema that shows whether a release can play it.
-MIX: dict[Scenario, tuple[float, str]] = {
-    scenarios.full: (5, ""),
-    scenarios.reported_before_submitted: (1, ""),
-    scenarios.closed_in_a_race: (6, ""),
-    scenarios.cancelled_in_a_race: (3, ""),
-    scenarios.deadline_in_a_race: (3, ""),
-    scenarios.starved_then_resumed: (1, ""),
-    scenarios.rival_specs: (1, ""),
-    scenarios.twins: (2, ""),
-    scenarios.by_reporter: (3, ""),
-    scenarios.without_the_role: (0.3, ""),
-    reruns.closed_expecting: (2, "expect"),
-    reruns.closed_by_default: (0.5, "expect"),
-    reruns.short_of_rollouts: (1, "unscored"),
-    reruns.taken_over: (3, "without_workers"),
-    reruns.redone: (3, "redo"),
-    reruns.redone_in_a_race: (6, "redo"),
-    reruns.with_groups_and_metrics: (2, "redo"),
-    mending.closed_then_redone: (4, "later_generation"),
-    mending.banned_and_cleared: (1, "later_generation"),
-    mending.with_a_sparse_metric: (1, "judge"),
-    mending.with_late_rivals: (2, "without_workers"),
-    draws.silently_short: (2, "max_rollouts_per_shard"),
-    draws.with_lost_draws: (3, "max_rollouts_per_shard"),
-    sandboxes.sandboxed: (2, "ttl_s"),
-    deleting.deleted: (1, "deleteJob"),
-    stops.stopped_then_carried_on: (2, "half_width"),
-    stops.stopped_at_a_width: (2, "half_width"),
-    stops.stopped_on_a_verdict: (2, "half_width"),
-    singles.with_rivals_and_a_close: (2, "saveRollouts"),
-    singles.redone: (2, "saveRollouts"),
-    singles.topped_up: (2, "saveRollouts"),
-    singles.with_groups_and_metrics: (1, "saveRollouts"),
-    singles.stopped_then_carried_on: (1, "saveRollouts"),
+# Each scenario's weight.
+MIX: dict[Scenario, float] = {
+    scenarios.full: 5,
+    scenarios.reported_before_submitted: 1,
+    scenarios.closed_in_a_race: 6,
+    scenarios.cancelled_in_a_race: 3,
+    scenarios.deadline_in_a_race: 3,
+    scenarios.starved_then_resumed: 1,
+    scenarios.rival_specs: 1,
+    scenarios.twins: 2,
+    scenarios.by_reporter: 3,
+    scenarios.without_the_role: 0.3,
+    reruns.closed_expecting: 2,
+    reruns.closed_by_default: 0.5,
+    reruns.short_of_rollouts: 1,
+    reruns.taken_over: 3,
+    reruns.redone: 3,
+    reruns.redone_in_a_race: 6,
+    reruns.with_groups_and_metrics: 2,
+    mending.closed_then_redone: 4,
+    mending.banned_and_cleared: 1,
+    mending.with_a_sparse_metric: 1,
+    mending.with_late_rivals: 2,
+    draws.silently_short: 2,
+    draws.with_lost_draws: 3,
+    sandboxes.sandboxed: 2,
+    deleting.deleted: 1,
+    stops.stopped_then_carried_on: 2,
+    stops.stopped_at_a_width: 2,
+    stops.stopped_on_a_verdict: 2,
+    singles.with_rivals_and_a_close: 2,
+    singles.redone: 2,
+    singles.topped_up: 2,
+    singles.with_groups_and_metrics: 1,
+    singles.stopped_then_carried_on: 1,
 }
 
 
@@ -130,14 +130,11 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
         async with rec.sdk() as client:
             await client.connect()  # a wrong address or token is an error here, and no finding
         schema = (await rec.call("schema")).text
-        lacking = {word for _, word in MIX.values() if f'{word}"' not in schema}
         is_older = json.loads(schema)["info"]["version"] != __version__
-        rec.note("start", time.monotonic(), lacking=sorted(lacking), is_older=is_older)
+        rec.note("start", time.monotonic(), is_older=is_older)
         await team.guarded(scenarios.open_throughout(team))
         spooling: list[asyncio.Task[None]] = []
-        helpers = (
-            _start_scenarios(team, plan, index, lacking, spooling) if index else _start_steady(team, plan)
-        )
+        helpers = _start_scenarios(team, plan, index, spooling) if index else _start_steady(team, plan)
         helpers += [_read_at(team, url, by_sdk) for url in urls for by_sdk in (False, not index)]
         tasks = [asyncio.create_task(team.guarded(helper)) for helper in helpers]
         parent.send("ready")
@@ -171,7 +168,7 @@ def _start_steady(team: Team, plan: Plan) -> list[Coroutine[Any, Any, None]]:
 
 
 def _start_scenarios(
-    team: Team, plan: Plan, index: int, lacking: set[str], spooling: list[asyncio.Task[None]]
+    team: Team, plan: Plan, index: int, spooling: list[asyncio.Task[None]]
 ) -> list[Coroutine[Any, Any, None]]:
     async def spool() -> None:
         start, job = time.monotonic(), f"{team.prefix}-spooled-{os.urandom(4).hex()}"
@@ -181,10 +178,9 @@ def _start_scenarios(
         spooling.append(asyncio.create_task(team.guarded(spool())))
         await asyncio.shield(spooling[-1])
 
-    mix = {scenario: weight for scenario, (weight, word) in MIX.items() if word not in lacking}
-    for scenario in mix:  # so that even a short run has each
+    for scenario in MIX:  # so that even a short run has each
         team.spawn(scenario(team))
-    lanes: list[tuple[dict[Scenario, float], float]] = [(mix, 0.1)] * LANES
+    lanes: list[tuple[dict[Scenario, float], float]] = [(MIX, 0.1)] * LANES
     lanes += [({scenarios.long_lived: 1.0}, 0.1)] * (LANES // 2)
     lanes += [({crowd.walk: 1}, WALK_EVERY_S)]
     if not plan.light:

@@ -27,6 +27,7 @@ from clippool.simulate.lab.tasks import WORLDS, Tasks, overdue_after_s
 
 TICKS = 50  # in a mean rollout. A slot is filled at the tick nearest to its draw's end, so no time is lost
 SHARD_SIZES, MOST_SHARDS = (1, 4, 10, 20), 50_000
+SPARE_JOBS = 1.03  # so that as many stay open for a service that ends some of them sooner
 LEAST_QUEUE = 0.25  # rollouts that wait, for each slot
 SMALL_TURNS, SMALLER, WAITING_TURNS = 0.5, 4, 0.1  # shares of a team's slots that skip its oldest job
 MAX_SHIFT = 0.25  # standard errors by which the draws that a job gives up could move it
@@ -182,7 +183,7 @@ def ideal_schedule(
         running, freed = running - int(freed[:1].sum()), freed[1:]
         while ends and ends[0] <= now + fleet.tick_s:
             heapq.heappop(ends)
-        wanted = lab.open_jobs * min((tick + 1) / TICKS, 1)
+        wanted = SPARE_JOBS * lab.open_jobs * min((tick + 1) / TICKS, 1)
         if lab.batch:
             wanted = math.inf if now >= lab.hold[0] else -math.inf
         least = 0 if lab.batch else LEAST_QUEUE * slots

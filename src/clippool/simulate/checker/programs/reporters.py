@@ -10,8 +10,6 @@ import clippool
 
 NEVER_S = 86_400
 MAX_LINE_BYTES = 2**28
-# With --older, this runs on that release's SDK. Before 0.10, no spool was the default, and False an error.
-NO_SPOOL: Any = False if tuple(map(int, clippool.__version__.split(".")[:2])) >= (0, 10) else None
 
 
 async def deliver(reporter: Any, reports: list[dict[str, Any]]) -> dict[str, Any]:
@@ -38,7 +36,7 @@ async def main() -> None:
 
     async def answer(worker: str, reports: list[dict[str, Any]]) -> None:
         if worker not in reporters:
-            reporters[worker] = clippool.AsyncClient().reporter(worker, spool=NO_SPOOL)
+            reporters[worker] = clippool.AsyncClient().reporter(worker, spool=False)
         print(json.dumps([worker, await deliver(reporters[worker], reports)]), flush=True)
 
     async with asyncio.TaskGroup() as group:

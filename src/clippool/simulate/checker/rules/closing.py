@@ -54,9 +54,7 @@ def status_fits_coverage(job: JobHistory, _: History) -> Findings:
 
 
 @for_closed_jobs
-def rollout_coverage_is_right(job: JobHistory, history: History) -> Findings:
-    if "unscored" in history.lacking:
-        return
+def rollout_coverage_is_right(job: JobHistory, _: History) -> Findings:
     if abs((told := job.result["rollout_coverage"]) - _scored_share(job)) > ROUNDING:
         yield f"rollout_coverage is {told}, and its reports give {_scored_share(job)}"
     short = [sent for sent in standing(job) if job.unscored(sent.report)]

@@ -171,26 +171,12 @@ def conflicting(job: JobHistory) -> set[int]:
     return set(shards_of(job.result["flags"].get("conflicting", [])))
 
 
-def _may_be_drawn_twice(job: JobHistory, history: History) -> bool:
-    """After a fault, a new scheduler may rerun a shard whose report is on only one disk.
-
-    The report that counts must then say that it is a rerun, as those of an older release's jobs do not.
-    """
-    is_unseeded = bool(job.spec["task"]) and job.spec["params"]["kind"] == "unseeded"
-    return is_unseeded and any(fault.t0 < job.closed.t1 for fault in history.faults)
-
-
 @for_closed_jobs
 def conflicts_are_flagged(job: JobHistory, history: History) -> Findings:
     """With an estimate or without one."""
     flagged, source = conflicting(job), source_of(job, history)
     if missed := differing(sent.report for sent in saved_while_open(job)) - flagged - job.unused:
         yield f"shards {some(missed)} had differing saved reports, and are not flagged"
-    if _may_be_drawn_twice(job, history):
-        if history.had_older_release:
-            return
-        lost = ((one["shard"], draw) for one in job.counted_reports for draw in one.get("lost") or ())
-        flagged -= {shard for shard, draw in lost if draw["cause"] == "retried"}
     known = [sent.report for sent in standing(job) + maybe_late(job, history)] + inherited(job, history)
     if wrong := flagged - differing(known) - (conflicting(source) if source else set()):
         yield f"shards {some(wrong)} are flagged, but their reports did not differ"

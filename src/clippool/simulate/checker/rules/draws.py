@@ -26,7 +26,7 @@ def _may_have_lost(sent: Json, surely_failed: set[int], perhaps_failed: set[int]
 @for_closed_jobs
 def reruns_are_stand_ins(job: JobHistory, history: History) -> Findings:
     """A report has the `lost` that it was sent with. With none, a later attempt or a failure implies one."""
-    if job.spec["task"] or job.spec.get("seeded") or history.had_older_release:
+    if job.spec["task"] or job.spec.get("seeded"):
         return
     surely, perhaps, lineage = set[int](), set[int](), _lineage(job, history)
     for one in lineage:

@@ -60,9 +60,9 @@ def never_lost(job: JobHistory, _: History) -> Findings:
 
 
 @for_jobs
-def one_spec(job: JobHistory, history: History) -> Findings:
+def one_spec(job: JobHistory, _: History) -> Findings:
     def fits(spec: Json) -> bool:
-        close = "auto" if "min_coverage" in spec or "expect" in history.lacking else "manual"
+        close = "auto" if "min_coverage" in spec else "manual"
         wanted = DEFAULTS | {"close": close} | spec
         shown = job.spec | {name: spec[name] for name in ("groups", "metrics") if name in spec}  # filled in
         shown["stop"] = {
@@ -70,15 +70,9 @@ def one_spec(job: JobHistory, history: History) -> Findings:
         }
         return all(shown[name] == value for name, value in wanted.items())
 
-    def meant(spec: Json) -> Json:
-        """Before 0.10, `rollouts_per_shard` meant what later releases show as both sizes."""
-        if history.had_older_release and spec.get("max_rollouts_per_shard") == spec["rollouts_per_shard"]:
-            return {name: value for name, value in spec.items() if name != "max_rollouts_per_shard"}
-        return spec
-
     for call in job.views:
-        told = call.json["id"], meant(call.json["spec"]), call.json["accepted_at"]
-        if told != (job.id, meant(job.spec), job.views[0].json["accepted_at"]):
+        told = call.json["id"], call.json["spec"], call.json["accepted_at"]
+        if told != (job.id, job.spec, job.views[0].json["accepted_at"]):
             yield f"{call} with another id, spec or time of acceptance than {job.views[0]}"
     for call in job.of("put", 200, 201, 409):
         if fits(call.sent) == (call.status == 409):
@@ -96,12 +90,12 @@ def closes_in_the_end(job: JobHistory, _: History) -> Findings:
 
 
 @for_jobs
-def refusal_leaves_no_trace(job: JobHistory, history: History) -> Findings:
+def refusal_leaves_no_trace(job: JobHistory, _: History) -> Findings:
     """Nor does any submit that had ended before it, of those for which it speaks."""
     others = [call for call in job.of("put") if call.status != 429]
     if all(other.t0 > job.views[0].t1 for other in others):
         yield f"no submission was accepted, but {job.views[0]}"
-    for call in [] if history.had_older_release else job.of("put", 429):
+    for call in job.of("put", 429):
         is_last = all(other.t1 < call.t0 for other in others)
         if is_last and call.t0 <= job.views[0].t1 and not _may_overlook(call, job):
             yield f"{call} after every other submission, but {job.views[0]}"

@@ -24,9 +24,9 @@ def _may_be_closed(job: JobHistory, generation: int, at: float) -> bool:
 
 
 @for_jobs
-def undone_close_stays_undone(job: JobHistory, history: History) -> Findings:
+def undone_close_stays_undone(job: JobHistory, _: History) -> Findings:
     """And a held job waits for a `close` that stands."""
-    if job.spec["task"] or history.had_older_release:
+    if job.spec["task"]:
         return
     for call in job.running:
         progress = call.json["progress"]
@@ -43,8 +43,6 @@ def undone_close_stays_undone(job: JobHistory, history: History) -> Findings:
 @for_history
 def last_ruling_stands(history: History) -> Findings:
     """A listing that is not partial shows the last `ban` or `clear`, once every try of any has ended."""
-    if history.had_older_release:
-        return
     rulings = sorted([*history.noted("ban"), *history.noted("clear")], key=lambda call: call.t0)
     last = {call.sent["worker"]: call for call in rulings}
     for call in history.noted("workers"):
@@ -60,9 +58,9 @@ def last_ruling_stands(history: History) -> Findings:
 
 
 @for_closed_jobs
-def inferred_after_a_silence(job: JobHistory, history: History) -> Findings:
+def inferred_after_a_silence(job: JobHistory, _: History) -> Findings:
     """It starts once the job has its coverage, and after a redo with the first rerun."""
-    if job.result["closed_by"] != "inferred" or job.spec["from_job"] or history.had_older_release:
+    if job.result["closed_by"] != "inferred" or job.spec["from_job"]:
         return
     first_sent: dict[int, float] = {}
     for sent in job.sent:
@@ -80,7 +78,7 @@ def inferred_after_a_silence(job: JobHistory, history: History) -> Findings:
 
 
 @for_jobs
-def peek_holds_the_saved_reports(job: JobHistory, history: History) -> Findings:
+def peek_holds_the_saved_reports(job: JobHistory, _: History) -> Findings:
     """If the job then closed with just those, the peek had its estimate."""
     if job.spec["task"] or job.spec["from_job"]:
         return
@@ -90,11 +88,7 @@ def peek_holds_the_saved_reports(job: JobHistory, history: History) -> Findings:
         if not len(saved) <= round(call.json["coverage"] * job.spec["shards"]) <= len(most):
             yield f"{call} with coverage {call.json['coverage']}, after {len(saved)} shards were saved"
         is_settled = job.closed_views and job.status == "final" and saved == most == job.counted
-        if (
-            is_settled
-            and not history.had_older_release
-            and not differing(sent.report for sent in standing(job))
-        ):
+        if is_settled and not differing(sent.report for sent in standing(job)):
             estimate, is_after_redos = job.result["estimate"], all(one.t1 < call.t0 for one in job.of("redo"))
             if is_after_redos and not job.is_stopped and call.json["provisional_estimate"] != estimate:
                 yield f"{call} with {call.json['provisional_estimate']}, and the result has {estimate}"
@@ -121,7 +115,7 @@ def earliest_report_counts(job: JobHistory, history: History) -> Findings:
 @for_closed_jobs
 def heir_has_the_lowest_late_attempt(job: JobHistory, history: History) -> Findings:
     counted: dict[int, Json] = {one["shard"]: one for one in job.counted_reports}
-    for sent in [] if history.had_older_release else maybe_late(job, history):
+    for sent in maybe_late(job, history):
         was_kept = sent.fate == "closed" and sent.call.t1 < job.first_start("put")
         if was_kept and (winner := counted.get(sent.shard)) and winner["attempt"] > sent.report["attempt"]:
             yield f"{winner} counts, but {sent.report} came late to {job.spec['from_job']} ({sent.call})"

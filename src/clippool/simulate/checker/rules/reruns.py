@@ -4,7 +4,7 @@ import collections
 from math import inf
 
 from clippool.simulate.checker.history import History, JobHistory, generation_of, shards_of, workers_of
-from clippool.simulate.checker.rules.counting import conflicting, differing, inherited, maybe_late, source_of
+from clippool.simulate.checker.rules.counting import conflicting, inherited, maybe_late, source_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs, some
 from clippool.simulate.checker.samples import is_valid
 
@@ -31,8 +31,8 @@ def redo_is_recorded(job: JobHistory, _: History) -> Findings:
 
 
 @for_jobs
-def redo_takes_the_right_shards(job: JobHistory, history: History) -> Findings:
-    """Those named, and those of the workers named. Before 0.6, a shard with rival reports could go too."""
+def redo_takes_the_right_shards(job: JobHistory, _: History) -> Findings:
+    """Those named, and those of the workers named."""
     authors = collections.defaultdict(set)
     for sent in job.sent if job.of("redo", 200) else []:
         authors[sent.shard].add(frozenset(workers_of(sent.report, sent.worker)))
@@ -42,12 +42,7 @@ def redo_takes_the_right_shards(job: JobHistory, history: History) -> Findings:
         theirs = [sent for sent in job.sent if workers & workers_of(sent.report, sent.worker)]
         saved = {sent.shard for sent in theirs if sent.fate == "saved" and sent.call.t1 < first}
         least = named | {shard for shard in saved if all(workers & own for own in authors[shard])}
-        before = (
-            sent.report for sent in job.sent if sent.call.t0 < call.t1 and is_valid(sent.report, job.spec)
-        )
-        rivals = {shard for shard, its in authors.items() if len(its) > 1} | differing(before)
-        contested = rivals if workers and history.had_older_release else set()
-        if not least <= set(shards_of(call.json["shards"])) <= named | contested | {s.shard for s in theirs}:
+        if not least <= set(shards_of(call.json["shards"])) <= named | {s.shard for s in theirs}:
             yield f"{call} with {call.json} for {call.sent}"
 
 
@@ -81,12 +76,11 @@ def heir_has_the_counted_reports(job: JobHistory, history: History) -> Findings:
     for call in job.views:
         figures = call.json.get("result") or call.json["progress"]
         if lacking := owed.difference(shards_of(figures["counted"])):
-            early = call.json["status"] == "running" and "without_workers" in history.lacking
-            yield from [] if early else [f"{call} without shards {some(lacking)} of {source.id}"]
+            yield f"{call} without shards {some(lacking)} of {source.id}"
     if job.spec["seed"] != source.spec["seed"]:
         yield f"it has another seed than {source.id}"
     dropped = (conflicting(source) & owed) - conflicting(job) if job.closed_views else None
-    if dropped and "without_workers" not in history.lacking:
+    if dropped:
         yield f"shards {some(dropped)} were conflicting in {source.id}, and are not flagged"
 
 
@@ -94,5 +88,5 @@ def heir_has_the_counted_reports(job: JobHistory, history: History) -> Findings:
 def heir_has_the_late_reports(job: JobHistory, history: History) -> Findings:
     submitted = job.first_start("put")
     kept = {s.shard for s in maybe_late(job, history) if s.fate == "closed" and s.call.t1 < submitted}
-    if "redo" not in history.lacking and (lacking := kept - job.counted):
+    if lacking := kept - job.counted:
         yield f"shards {some(lacking)} came late to {job.spec['from_job']}, and were not taken over"
