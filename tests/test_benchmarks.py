@@ -21,8 +21,8 @@ FIGURE = re.compile(r"\d\.\d|\d%|\d µs|': \d")
 COMPUTING = {
     "awkward": "1 0 preemption",
     "calibration": "honest setups --trials 8 --shards 30 --seed 0 --processes 1",
-    "cell_draws": "small 1",
-    "cell_evidence": "broken 1 0 'scores zeros'",
+    "cell_draws": "small 1 0 cost",
+    "cell_evidence": "power 1 0 'half, in one job of 32 shards of 100'",
     "cell_turn": "20 8 1 3",
     "shard_functions": "nodes 2 4",
     "closing_draws": "400 --cells --no-budgets",
@@ -35,13 +35,10 @@ COMPUTING = {
     "questions": "1 100",
     "record": "pairs 1 0 'two of 20 keep 85%, tasks vary'",
     "record_cost": "0.3",
-    "scheduling_fleets": "new 1",
     "shared_shards": "--trials 1 --seed 0",
     "small_samples": "--trials 1 --seed 0",
-    "sound_fleets": "1 0 3",
     "stopping.py": "--jobs 1 --processes 1",
     "unknown_draws": "10% even --trials 1 --seed 0 --questions",
-    "untold_draws": "1 8",
 }
 ON_A_CLUSTER = {
     "access.py": "1 0.01",
@@ -85,8 +82,6 @@ NOT_RUN = {
     "crowd": "it needs root, for an address that is not a loopback one",
     "public_results": "it needs published results, which the repository does not hold",
     "scaling": "it needs six cores for its nodes alone",
-    "scheduling_checks": "its smallest run takes minutes",
-    "scheduling_draws": "its smallest run takes half a minute",
     "sweeps": "it is a library for other benchmarks",
 }
 

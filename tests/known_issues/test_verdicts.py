@@ -4,12 +4,12 @@ from statistics import mean
 
 import numpy as np
 import pytest
-from tests.scheduler.labs import Lab
 
 from benchmarks import shared_shards
 from benchmarks.lost_draws import World, measure
 from clippool.model.causes import SUSPICIONS
 from clippool.pooling.killers import may_have_killed
+from tests.cell.labs import Lab
 from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
 from tests.pooling.test_replaced_workers import overtaken, pooled, with_a_quick_worker
 from tests.pooling.worlds import holds

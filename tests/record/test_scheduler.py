@@ -1,66 +1,60 @@
 """What our scheduler deals to doubted workers."""
 
 from contextlib import closing
-from functools import partial
 
 import pytest
-from tests.scheduler.fleet import Fleet, Machine, Plan
-from tests.scheduler.test_no_stalls import record
 
 from clippool.model.stop import Goal
-from clippool.record.doubts import Doubted, Findings
+from clippool.record.doubts import Doubted, Doubts, Findings
+from tests.cell.fleet import Run
+from tests.cell.scripts import Script
 from tests.plain_http import new_id
 from tests.record.test_cluster import FAULTY, faulty_lab, finish, listed, team_of
 from tests.worker.crew import Crew, wait_for
 from tests.worker.test_teams import workers_of
 
 
-def doubt(fleet, owner, workers, is_avoided=True):
-    doubted = [Doubted(str(one), False, is_avoided) for one in workers]
-    fleet.scheduler.doubts.learn(Findings(owner, fleet.scheduler.doubts.edition + 1, doubted))
+def fleet_of(workers, slots=1):
+    return Script([slots] * workers, lambda _, held: Run(1, (held.shard % 10 / 10,)), turn_s=0.25)
 
 
-def runners(fleet, owner):
-    job = fleet.submit(at=fleet.now, owner=owner)
-    assert fleet.run() and job.closed_at
-    return set(job.wins)
+def doubt(world, owner, workers, is_avoided=True):
+    (doubts := Doubts()).learn(Findings(owner, 1, [Doubted(str(one), False, is_avoided) for one in workers]))
+    world.cell.judge.avoided = doubts.avoided_by_fleet
+    world.run(1.5)
 
 
-def seasoned_fleet():
-    fleet = Fleet([Machine() for _ in range(5)], lambda _, __, shard: Plan(1, record(shard)))
-    fleet.submit(shards=400)
-    return fleet.run()
+def runners(world, owner):
+    world.finish(job := world.submit(30, owner=owner))
+    return set(world.wins(job))
 
 
-@pytest.mark.slow
 def test_an_avoided_worker_runs_only_other_owners_jobs_until_it_is_watched():
-    doubt(fleet := seasoned_fleet(), "red", [0, 1])
-    assert (runners(fleet, "red"), runners(fleet, "blue")) == ({2, 3, 4}, {0, 1, 2, 3, 4})
-    doubt(fleet, "red", [0, 1], is_avoided=False)
-    assert runners(fleet, "red") == {0, 1, 2, 3, 4}
+    doubt(world := fleet_of(5), "red", [0, 1])
+    assert (runners(world, "red"), runners(world, "blue")) == ({2, 3, 4}, {0, 1, 2, 3, 4})
+    doubt(world, "red", [0, 1], is_avoided=False)
+    assert runners(world, "red") == {0, 1, 2, 3, 4}
 
 
 def test_doubts_never_idle_most_of_a_jobs_workers():
-    doubt(fleet := seasoned_fleet(), "", [0, 1, 2])
-    assert runners(fleet, None) == {0, 1, 2, 3, 4}
+    doubt(world := fleet_of(5), "", [0, 1, 2])
+    assert runners(world, None) == {0, 1, 2, 3, 4}
 
 
-def test_a_goal_is_dealt_on_past_a_look_that_only_its_doubted_workers_keep_unmet():
-    dealt = []
-    for doubted in [], [0, 1]:
-        fleet = Fleet([Machine(8) for _ in range(2)], lambda _, __, shard: Plan(1, record(shard)))
-        doubt(fleet, "", doubted, is_avoided=False)
-        job = fleet.submit(shards=300, value_range=(0, 1), stop=Goal(0.2))
-        dealt.append(len(fleet.run(until=45) and job.reports))
-    assert dealt == [100, 300]
+def test_a_doubt_costs_no_running_draw():
+    job = (world := fleet_of(5)).submit(100)
+    doubt(world.run_to(2.5), "", [0])
+    assert world.end() and not job.lost and world.wins(job)[0] < 8
 
 
-def test_a_goal_is_also_dealt_on_for_the_doubts_that_it_inherited():
-    fleet = Fleet([Machine(8) for _ in range(2)], lambda _, __, shard: Plan(1, record(shard)))
-    doubt(fleet, "", [])
-    fleet.scheduler.open = partial(fleet.scheduler.open, doubted=("0", "1"))
-    job = fleet.submit(shards=300, value_range=(0, 1), stop=Goal(0.2))
-    assert len(fleet.run(until=45) and job.reports) == 300
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_goal_is_dealt_on_past_a_look_that_its_replicas_keep_unmet(is_closed):
+    """As they do for its doubted workers, and for those that it inherited."""
+    job = (world := fleet_of(2, 8)).submit(300, stop=Goal(0.2))
+    world.until(lambda: len(job.counted()) == 100)
+    if is_closed:
+        world.close(job)
+    assert len(world.run_to(45).starts) == (100 if is_closed else 300)
 
 
 def test_a_worker_that_jobs_with_no_task_cast_doubt_on_is_dealt_nothing(cluster, tmp_path):

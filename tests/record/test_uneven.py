@@ -2,9 +2,10 @@
 
 import numpy as np
 import pytest
-from clippool.scheduler.messages import Scored
-from clippool.scheduler.workers.reputation import comparable
 
+from clippool.cell import evidence
+from clippool.cell.records import RECORD
+from clippool.cell.state import State
 from tests.pooling.worlds import Run
 from tests.record.fleets import Lab
 
@@ -31,8 +32,8 @@ def test_the_largest_worker_is_doubted_if_it_is_broken():
 
 
 def test_the_largest_worker_is_not_judged_on_the_same_shards_in_every_job():
-    rng, judged = np.random.default_rng(0), np.zeros(40)
+    state, judged, units = State(1, 0, 0), np.zeros(40), np.zeros(40, RECORD)
+    state.workers.account[:4], units["worker"] = range(4), [1] * 36 + [2, 2, 3, 3]
     for _ in range(200):
-        entries = [Scored(shard, worker, worker, (0, 1, 1)) for shard, worker in enumerate("a" * 36 + "bbcc")]
-        judged[[one.shard for one in comparable(entries, lambda _: False, rng)]] += 1
-    assert judged[:36].sum() == 400 and judged[:36].max() < 30
+        judged[evidence._thinned(state, units)] += 1
+    assert 360 < judged[:36].sum() < 440 and judged[:36].max() < 30 and judged[36:].min() == 200

@@ -5,8 +5,10 @@ import json
 import math
 
 import pytest
-from clippool.scheduler.jobs.job import TaskJob
 
+from clippool.cell.judge import Judge
+from clippool.cell.probation import FIRST_WAIT_S
+from clippool.cell.replays import Replays, params_digest
 from clippool.dispatch import verdicts
 from clippool.ledger.verdicts import change_ruling
 from clippool.model.fleet import Evidence, Ruling, Verdict
@@ -21,33 +23,36 @@ from clippool.storage.late import LateReports
 from tests.reducer import staging
 from tests.reducer.staging import run
 from tests.reducer.test_late_gaps import set_clocks
-from tests.reducer.test_verdicts import route, submit
+from tests.reducer.test_verdicts import submit
 
 pytestmark = pytest.mark.slow
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_probation_replays_no_deleted_job(is_deleted):
+@pytest.mark.parametrize("is_deleted_late", [False, True])
+def test_probation_replays_no_deleted_job(is_deleted, is_deleted_late, monkeypatch):
     async def scenario(world):
+        async def delete():
+            await world.call(lambda one: one.amender.delete(place_of(closed)), "n0/0")
+
         await submit(world, "leak", params="secret")
         closed = await world.call(lambda one: one.jobs.cancel("leak"), "n0/0")
-        evidence = Evidence(
-            "leak", TaskJob("leak", closed.spec, 0, None, world.random, 0, 0).params_digest, (0,), ()
-        )
+        evidence = Evidence("leak", params_digest(closed.spec), (0,))
         verdict = Verdict(worker="w", kind="convicted", reason="", task="t:f", exhibit=evidence)
         for process in world.processes.values():
             process.reducer.replica.rulings.merge([Ruling("w", (0, 1), 0, verdict)])
         await submit(world, "later")
-        worker = {"name": "w", "task": "t:f", "zone": "z"}
-        for _ in range(12):  # until its probation is due
-            await route(world, "/v1/work/tell", {"worker": worker})
-            await asyncio.sleep(1)
-        if is_deleted:
-            await world.call(lambda one: one.amender.delete(place_of(closed)), "n0/0")
-        assert (
-            "secret" in str(await route(world, "/v1/work/tell", {"worker": worker, "wants": 1}))
-        ) != is_deleted
+        if is_deleted and not is_deleted_late:
+            await delete()
+        await asyncio.sleep(FIRST_WAIT_S + 5)
+        if is_deleted and is_deleted_late:
+            await delete()
+        await asyncio.sleep(2)
+        [leader] = (one for each in world.processes.values() for one in each.reducer.cells.leaders.values())
+        assert ("secret" in repr(leader.cell.judge.probations)) != is_deleted
 
+    monkeypatch.setattr(Judge, "_worker_of", lambda *_: 1)  # as if the convict were there
+    monkeypatch.setattr(Replays, "begin", lambda *_: True)
     run(scenario)
 
 
@@ -63,7 +68,7 @@ def test_a_conviction_keeps_no_name_or_score_of_a_deleted_job(is_of_earlier_rele
             ruling = Ruling("w", (0, 1), 0, verdict)
             await change_ruling(reducer.ports.store, ("w", None), lambda old: None if old else ruling)
         else:
-            next(one for one in every if one._reducer is reducer).find(("w", None), verdict)
+            await next(one for one in every if one._reducer is reducer).find(("w", None), verdict)
 
     async def reasons(world):
         request = Request({}, {}, b"", Caller(frozenset(["admin", "read"])))

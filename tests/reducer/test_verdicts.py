@@ -147,9 +147,8 @@ def test_a_conviction_that_was_lifted_does_not_come_back_from_a_stale_copy():
         await asyncio.sleep(3)
         await submit(world, close="hold")
         await report(world, "wwaa")
-        for name in world.processes:  # whichever has the task starts a scheduler
-            await route(world, "/v1/work/tell", {"worker": {"name": "a", "task": "t:f", "zone": "z"}}, name)
-            assert not world.processes[name].reducer.replica.rulings.verdicts
+        await until(lambda: any(one.reducer.cells.leaders for one in world.processes.values()))
+        assert not any(one.reducer.replica.rulings.verdicts for one in world.processes.values())
         assert await close(world) == ([0, 1, 2, 3], [])
 
     run(scenario)

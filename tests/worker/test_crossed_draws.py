@@ -15,7 +15,7 @@ pytestmark = [pytest.mark.integration, pytest.mark.slow]
 def test_a_sound_workers_lost_draw_outlasts_a_from_job_without_its_stand_in(cluster, tmp_path, how, rollouts):
     with closing(Crew(cluster, tmp_path)) as crew:
         (tmp_path / f"{crew.module}.py").write_text(SOURCE)
-        crew.hire("a")
+        crew.hire("a", options=["--concurrency", "2"])  # a shard's rollouts come in any order
         params = {"at": 1, "gate": str(gate := tmp_path / "gate")}
         old = crew.submit(1, params, rollouts_per_shard=2, value_range=(0, 1))
         wait_for(lambda: len(old.rollouts()) == 1 and (0, 1, "a") in crew.attempts())

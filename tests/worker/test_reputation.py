@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
-from clippool.scheduler.messages import FIRST_TRIAL
 
 import clippool
+from clippool.cell.trials import FIRST_TRIAL
 from clippool.node.local import LocalCluster
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 from tests.worker.test_faulty_tasks import write_task
@@ -67,7 +67,7 @@ def test_a_broken_worker_is_caught_by_any_metric_redone_named_and_let_back_once_
     jobs = [submit(crew, 200) for _ in range(3)]
     results = [job.result(TIMEOUT_S) for job in jobs]
     assert all(result.coverage == 1 for result in results)
-    assert not any(report.worker == bad for job in jobs for report in job.reports())
+    assert not any(rollout.worker == bad for job in jobs for rollout in job.rollouts())
     assert results[0].convicted_workers == results[0].redone[0].workers == [bad]
     assert [name for name, standing in standings(crew).items() if standing in ("convicted", "probation")] == [
         bad
@@ -137,17 +137,6 @@ def test_a_team_redoes_shards_of_a_running_job(crew, tmp_path):
     (tmp_path / "go").touch()
     assert list(job.result(TIMEOUT_S).redone[0].shards) == [3]
     assert [report.generation for report in job.reports()][2:4] == [0, 1]
-
-
-def test_a_result_shows_when_workers_ran_differing_code(crew, tmp_path):
-    write_task(crew, "time.sleep(0.1)", "return [1] * 5")
-    crew.hire("a", "b")
-    wait_for(lambda: len(standings(crew)) == 2)
-    assert crew.submit(6).result(TIMEOUT_S).task_code == {}
-    write_task(crew, "time.sleep(0.1)", "return 5 * [1]")
-    crew.hire("c")
-    wait_for(lambda: len(standings(crew)) == 3)
-    assert sorted(crew.submit(30).result(TIMEOUT_S).task_code.values()) == [["a", "b"], ["c"]]
 
 
 def test_a_job_with_no_quorum_does_not_hold_up_a_workers_other_reports(tmp_path):

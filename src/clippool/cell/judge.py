@@ -34,6 +34,7 @@ CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet o
 SUSPECTED, LEAST_SUSPECTED = 6.0, 3.0
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
+ALARMING_SHIFT = 0.5  # deviations, by which the workers that raise an alarm are taken to be off
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
 ALARMS, SOUND_TAIL = np.log([300, 3_000, 30_000]), 8  # a sound worker is past x under 8 / exp(x) of the time
 BUDGET, MAX_CREDIT = 0.005, 1_000  # replays for each draw that counts, and how many may be saved up or owed
@@ -225,13 +226,17 @@ class Judge:
         own = state.workers.account[are_present(state)]
         if len(own) < MIN_WORKERS:
             return np.zeros(jobs.capacity, bool)
-        expected = len(own) * SOUND_TAIL / np.exp(ALARMS)
-        levels = (
-            accounts.evidence[own][:, np.unique(jobs.pages[jobs.pages >= 0])].min(2).max((1, 2), initial=0)
+        pages = np.unique(jobs.pages[jobs.pages >= 0])
+        is_high = accounts.evidence[own][:, pages].min(2).max((1, 2), initial=0)[:, None] > ALARMS
+        expected, slots = len(own) * SOUND_TAIL / np.exp(ALARMS), state.workers.slots[are_present(state)]
+        is_alarming = is_high.sum(0) > expected + 3 * expected**0.5 + 0.5
+        # For each worker that stands out, about as many again have yet to.
+        share, units = (
+            2 * (slots @ is_high * is_alarming).max() / slots.sum(),
+            jobs.size / accounts.unit[own].mean(),
         )
-        is_alarming = ((levels[:, None] > ALARMS).sum(0) > expected + 3 * expected**0.5 + 0.5).any()
-        needed = np.minimum(jobs.size / accounts.unit[own].mean() / 2, RECORD_UNITS)
-        return is_alarming | (accounts.units.sum() < needed * len(own))
+        is_moved = share * ALARMING_SHIFT * np.sqrt(units) >= MIN_SHIFT
+        return is_moved | (accounts.units.sum() < np.minimum(units / 2, RECORD_UNITS) * len(own))
 
     def _await_check(self, account: int, may_wait: Array, has_work: Array, now: float) -> Array:
         """By job. It begins the check, if that can be done."""

@@ -25,7 +25,7 @@ OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others f
 PASS_S = 0.1  # a rerun that was passed over lets other work go first for this long
 SUSPECT_DEATHS = 2  # one is most often the worker's own
 DEATHS_PER_FAILURE = 2
-SEPARATION = 6  # each death past the first divides by this the share of a worker's slots that suspects get
+SEPARATION = 8  # suspects get half of a worker's slots, and each further death divides that by this
 TRIAL_LENGTHS, TRIAL_S = 4, 30.0  # a trial ends within so many times a failure's age, and so much more
 PATIENCE = 0.25  # of a job's deadline: the longest that it waits for better evidence
 SEVERAL = -1
@@ -229,7 +229,7 @@ def may_run_on(state: State, reruns: Array, worker: Array, has_others: Array, no
         load = np.bincount(own, _load(state, held, own), state.workers.capacity).tolist()
         loads = _load(state, reruns[suspects], worker[suspects])
         for at, one, more in zip(suspects.tolist(), worker[suspects].tolist(), loads.tolist(), strict=True):
-            may_run[at] = has_room = load[one] + more <= 1
+            may_run[at] = has_room = load[one] + more <= 1 + 1e-9
             load[one] += more * has_room
     draws.at[reruns[~may_run]] = now + PASS_S
     return may_run
@@ -257,5 +257,5 @@ def _are_doubted(state: State, reruns: Array, worker: Array) -> Array:
 def _load(state: State, rows: Array, worker: Array) -> Array:
     """The share of its worker's room for suspects that each takes."""
     slots = np.maximum(state.workers.slots[worker], 1)
-    shares: Array = np.minimum(SEPARATION ** (state.draws.deaths[rows].clip(max=16) - 1.0) / slots, 1)
+    shares: Array = np.minimum(2 * SEPARATION ** (state.draws.deaths[rows].clip(max=16) - 2.0) / slots, 1)
     return shares

@@ -83,6 +83,16 @@ class Silence:
         late = where(is_late)
         if len(dead := late[workers.fate[late] == 0]):
             self._judge(dead, silent)
+            if hosts := {one.zone for one in workers.info[dead[workers.fate[dead] == HOST]] if one}:
+                # One draw of a host is blamed, so its other workers are given up at the same time.
+                zones = [getattr(one, "zone", None) for one in workers.info[silent]]
+                mates = silent[
+                    np.array([zone in hosts for zone in zones], bool) & (workers.fate[silent] == 0)
+                ]
+                self._judge(mates, silent[workers.fate[silent] == 0])
+                is_late[mates] = True
+                rows = where(is_late[draws.worker])
+                worker = draws.worker[rows]
         rows = rows[is_late[worker] & (draws.phase[rows] != CLAIMED)]
         if len(rows) > MAX_LOSSES:
             rows = rows[draws.worker[rows] <= np.sort(draws.worker[rows])[MAX_LOSSES]]

@@ -8,6 +8,8 @@ longest, and would hide each other. So from a third of that evidence it is *odd*
 of H.
 """
 
+import math
+
 import numpy as np
 
 from clippool.cell import ending, runs
@@ -19,7 +21,7 @@ from clippool.cell.tables import BINS, BINS_AN_OCTAVE, MIN_WORKERS, OPEN, SHIFTS
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_SHARDS
 
-SLOW, EVIDENCE = 3.0, 12.0
+SLOW, EVIDENCE, LEAST_EVIDENCE = 3.0, 12.0, 9.0  # the last is for a fleet of a few workers
 LEAST_FINISHED = 0.2  # is added to O, since no slowness explains a worker that has finished nothing
 LIKE_DRAWS = 16  # the weight of the other odd workers' finished draws, in a worker's slowness
 MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
@@ -101,11 +103,12 @@ def review(state: State, running: Running, now: float) -> None:
         expected = expected / usual + 1e-9
         evidence = expected - finished + finished * np.log(np.maximum(finished, 1e-9) / expected)
         evidence *= expected > 2 * finished
-        workers.is_odd[compared] = (evidence > EVIDENCE / 3) | _are_outrun(state, compared)
-        if len(at := where(evidence > EVIDENCE)):
+        needed = min(max(LEAST_EVIDENCE + math.log(len(compared) / 24), LEAST_EVIDENCE), EVIDENCE)
+        workers.is_odd[compared] = (evidence > needed / 3) | _are_outrun(state, compared)
+        if len(at := where(evidence > needed)):
             own_expected, own_finished = counts_of(state, compared[at], running)
             at = at[slownesses(own_expected, own_finished + 1) > SLOW]
-            found = compared[at][evidence[at] > EVIDENCE * _dispersions(state, compared[at], running)]
+            found = compared[at][evidence[at] > needed * _dispersions(state, compared[at], running)]
             workers.slowness[found], workers.trials[found], workers.trial_at[found] = SLOW, 0, now
             at = _draws_of(state, found, running)
             np.maximum.at(workers.trial_at, running.worker[at], now + running.age_s[at].astype(float))
@@ -184,17 +187,22 @@ def _stop(state: State, running: Running, now: float) -> None:
     them, unless their worker is far slower.
     """
     draws, jobs, workers = state.draws, state.jobs, state.workers
-    at = where((workers.slowness[running.worker] > 1) & (draws.phase[running.rows] == OPEN))
-    rows, slowness = running.rows[at], workers.slowness[running.worker[at]]
-    job = draws.job[rows]
-    ages_s = running.age_s[at] / slowness
-    beside = np.minimum(np.expm1(hazards(state, running.group[at], bins_of(ages_s))), 1)
-    quick = np.bincount(job, beside * (slowness <= FAR_SLOWER), jobs.capacity)[job]
-    may_stop = (slowness > FAR_SLOWER) | (
-        quick <= np.maximum(QUICK_DRAWS * np.sqrt(jobs.size[job]), MIN_QUICK_DRAWS)
+    at = where(workers.is_odd[running.worker] & (draws.phase[running.rows] == OPEN))
+    rows, is_slow = running.rows[at], workers.slowness[running.worker[at]] > 1
+    # The odd workers may be found next, and are taken to be like those that have been.
+    slowness = np.where(
+        is_slow, workers.slowness[running.worker[at]], np.median(workers.slowness[workers.slowness > 1])
     )
+    job, ages_s = draws.job[rows], running.age_s[at] / slowness
+    beside = np.minimum(np.expm1(hazards(state, running.group[at], bins_of(ages_s))), 1) * (
+        slowness <= FAR_SLOWER
+    )
+    quick = (jobs.quick_draws + np.bincount(job, beside, jobs.capacity))[job]
+    may_stop = quick <= np.maximum(QUICK_DRAWS * np.sqrt(jobs.size[job]), MIN_QUICK_DRAWS)
+    may_stop = is_slow & (may_stop | (slowness > FAR_SLOWER))
     may_stop &= (sound_workers(state) > 0)[job] & jobs.may_hedge[job]
     may_stop &= runs.are_in_last_wave(state)[job]
     at = at[may_stop]
+    np.add.at(jobs.quick_draws, job[may_stop], beside[may_stop])
     note_ended(state, running.worker[at], running.group[at], running.age_s[at], is_finished=False)
     ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)

@@ -143,6 +143,7 @@ class JobTable(Table):
     is_over = column(bool)  # the store has been told so
     is_held = column(bool)  # it is not said to be over yet. See `judge`
     weighed = column(np.uint32)  # its `serial`, once all its draws are evidence
+    quick_draws = column(np.float64)  # that slow workers had finished, beside those that were stopped
     was_begun = column(bool)  # it had scores when this leader first loaded it
     unvouched = column(np.intp)  # how many such workers the store has been told of
     is_replay = column(bool)  # it has only trials, and no table. See `replays`
