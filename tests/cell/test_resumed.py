@@ -126,9 +126,9 @@ def test_a_rollout_that_was_given_up_gets_all_of_its_attempts_again():
 
 
 def test_the_lengths_of_a_quicker_fleet_make_none_of_the_new_draws_look_hung():
-    (world := World(lambda held, _: Run(0.2 if held.token == old.token else 400))).fleet(4, 10)
+    (world := World(lambda held, _: Run(0.2 if held.token == old.token else 90))).fleet(4, 10)
     old = world.submit(500, 2)
-    world.until(lambda: len(old.at_stage(Stage.SCORED)) > 900)
+    world.until(lambda: len(old.at_stage(Stage.SCORED)) > 960)
     world.finish(job := resume(world, old), most_s=5000)
     assert not [row for row in job.at_stage(Stage.LOST) if row.epoch]
     assert len(started := [one.rollout for one in world.starts_of(job)]) == len(set(started))

@@ -6,6 +6,7 @@ import math
 import pytest
 
 from clippool.model.errors import Expired, Unavailable
+from clippool.model.provenance import worker_of
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -46,7 +47,8 @@ async def taken_over(world, job_id="new", name="n1/0", **spec):
     if isinstance(reports := await world.call(take, name), Exception):
         raise reports
     return {
-        int(row["shard"]): reports.names[int(row["worker"])] + "!" * int(row["attempt"] >= CONFLICTING)
+        int(row["shard"]): worker_of(reports.names[int(row["worker"])])
+        + "!" * int(row["attempt"] >= CONFLICTING)
         for row in reports.array
     }
 

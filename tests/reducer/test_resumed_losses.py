@@ -1,5 +1,8 @@
 """A job's lost draws, and a redo's effect on them, reach the jobs that resume it."""
 
+import asyncio
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +10,8 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import ageless
 from clippool.model.draws import Runner
 from clippool.model.provenance import LostDraw
+from clippool.model.rollouts import ReportedRollout
+from clippool.protocol.reports.values import Reports
 from tests.protocol.written import LOST, Row
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_held_draws import Leader, no_other_leader  # noqa: F401
@@ -89,3 +94,19 @@ async def test_a_redo_of_an_inherited_stand_in_leaves_the_preemption_as_it_was(w
     assert not any(await team.write(rows, generation=1, is_over=True))
     result = await team.result()
     assert (result.redrawn, result.unknown_draws, result.rollouts_run) == ({"preempted": 3}, 0, 4)
+
+
+@scenario
+async def test_a_redo_takes_the_age_of_a_draw_that_its_worker_lost_before_an_upgrade_or_a_restore(world):
+    leader, other = await Leader(world).submit(**SPEC), replace(LOSS, lost_by=("other", ""))
+    saved = ReportedRollout("job", 0, 0, 1, worker="stand-in", team="", lost=(LOSS, other))
+    pending = ReportedRollout("job", 1, 0, lost=(LOSS,), is_pending=True)
+    await leader.ask(lambda reducer: reducer.rollouts.save([saved, pending], assigned=True))
+    table = leader.holders()["n0/0"].table
+    before = Reports(draws=table.draws.take(np.arange(4)))
+    await leader.call("redo", [], ["lost"])
+    await asyncio.sleep(1)
+    table.merge(before, 0)  # as from a replica that has missed the redo
+    listing = await leader.ask(lambda reducer: reducer.rollouts.listing("job"))
+    assert listing.lost == {0: (ageless(LOSS), other), 1: (ageless(LOSS),)}
+    assert len({job.table.draws.checksum for job in leader.holders().values()}) == 1

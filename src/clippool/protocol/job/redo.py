@@ -129,6 +129,7 @@ def decide_redos(
                 rollouts=pack_ranges(rollouts),
                 reopened=pack_ranges(reopened),
                 lost=losses,
+                takes_ages=bool(job.spec.task),
                 ends=known_format >= ENDED_FORMAT and not job.spec.task,
                 keeps_coverage=known_format >= COVERAGE_FORMAT and not (job.spec.task or job.spec.stop),
             )

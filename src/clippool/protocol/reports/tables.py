@@ -616,7 +616,9 @@ class Table:
 
     @property
     def sieve(self) -> Sieve:
-        return Sieve(self.layout, self.floors, self.outdated.generations, self._ending.generations)
+        return Sieve(
+            self.layout, self.floors, self.outdated.generations, self._ending.generations, self.draws.redos
+        )
 
     def outdate(self, more: Outdated, ending: Outdated | None = None) -> None:
         """Call after a decision's redos. An outranked report takes its shard back from an outdated one."""

@@ -224,6 +224,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     ends: bool = False  # some of those earlier reports, wherever they turn up. See `ended`
     keeps_coverage: bool = False  # from now on, such a whole report stays while its job may need it
     lost: Losses = {}  # listed in the reports that it voids. They become rows of the job's table
+    takes_ages: bool = False  # of the lost draws of `without` that sent rows list. See `draws.sifting`
 
 
 class _WithSpec(msgspec.Struct):

@@ -12,6 +12,8 @@
 #define PACKED __attribute__((packed)) /* since a column may start at any address */
 #define BLOCK 64                       /* rollouts that share a checksum */
 #define MAX_METRICS 64
+#define MIN_TELLING_ROWS 1000 /* a first part of so many foretells the text of the others */
+#define MAX_FORESEEN_PARTS 16
 #define MAX_CODE 64 /* of a cause or a suspicion */
 #define MAX_LOCKED_ROWS 65536 /* a pass over more, of rows that cannot change, lets other threads run */
 
@@ -431,6 +433,8 @@ static int make_room(Rows *self, size_t rows, size_t later_rows, size_t sent_row
     if (sent_rows && !self->sent_marks && !(self->sent_marks = PyMem_RawCalloc(self->rollouts, 1)))
         return 0;
     size_t links = self->sent_marks ? rows : later_rows;
+    if (!self->text.data && rows >= MIN_TELLING_ROWS) /* a heap that moves as it grows leaves used pages behind */
+        reserve(&self->text, text_bytes * Py_MIN(self->rollouts / rows + 1, MAX_FORESEEN_PARTS));
     return (!links || reserve(&self->later, links * link_bytes(self))) && reserve(&self->text, text_bytes);
 }
 
@@ -508,6 +512,8 @@ static int place_part(Rows *self, const Head *head, const Columns *part) {
         if (cell && cell->stage == GRANTED && (isnan(age.seconds) ? self->changes > changes : !(cell->seconds >= age.seconds)))
             cell->seconds = age.seconds + 0.0f;
     }
+    if (head->rows && !self->later.used && !self->sharers) /* any sent row might have needed a link, and none did */
+        PyMem_RawFree(self->later.data), self->later = (Heap){0};
     return PLACED;
 }
 
