@@ -12,15 +12,19 @@ from tests.cell.fleet import Run
 from tests.cell.world import World
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_job_closes_as_its_last_draw_becomes_overdue(seed):
+@pytest.mark.parametrize("is_read_again", [False, True])
+@pytest.mark.parametrize("seed", range(2))
+def test_a_job_closes_as_its_last_draw_becomes_overdue(seed, is_read_again):
     chance = random.Random(seed)
-    runs = [Run(10 * chance.lognormvariate(0, 0.3), (chance.randrange(2),)) for _ in range(449)]
+    runs = [Run(10 * chance.lognormvariate(0, 0.3), (chance.randrange(2),)) for _ in range(1049)]
     world = World(lambda held, _: [*runs, Run(60)][held.rollout], turn_s=0.05, is_checked=False)
-    world.fleet(5, 100)
-    job = world.submit(450, 1)
+    world.fleet(11, 100)
+    job = world.submit(1050, 1)
+    if is_read_again:  # as after a redo
+        world.run(25)
+        world.load(job)
     world.finish()
-    began_at = next(one.began_at for one in world.starts_of(job) if one.rollout == 449)
+    began_at = next(one.began_at for one in world.starts_of(job) if one.rollout == 1049)
     overdue_s = 2 * np.quantile([run.seconds for run in runs], 0.99, method="higher")
     assert [row.cause for row in job.lost] == [Cause.OVERDUE]
     assert 0 < job.over_at - began_at - overdue_s < 0.2
@@ -37,8 +41,8 @@ def test_few_lengths_are_kept_and_they_follow_their_group_when_its_row_moves():
         state.groups.p99_s[row] = lengths.start_of(lengths.bins_of(np.array([p99_s])) + 1)
         assert state.overdue.age_s(row) == pytest.approx(2 * p99_s, rel=1e-6)
         state.groups.reserve(1, 1 + turn % 7)
-        state.overdue.prune()
+        state.overdue.prune(np.zeros(4, bool))
     assert state.overdue.count < 0.1 * sum(map(len, every))
     state.groups.size[:] = 0
-    state.overdue.prune()
+    state.overdue.prune(np.zeros(4, bool))
     assert not state.overdue.count

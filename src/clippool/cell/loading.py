@@ -80,6 +80,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
             group_of,
             np.count_nonzero(loaded.is_done) / len(loaded.sample.array),
         )
+    state.overdue.take_back(job)
 
 
 def _describe(state: State, job: int, loaded: Loaded) -> None:
@@ -230,6 +231,7 @@ def suspend(state: State, job: int) -> None:
     if len(rows) and jobs.stage[job] == ACTIVE:
         state.unread[jobs.token.item(job)] = [jobs.id[job]]
     jobs.stage[job], jobs.audience[job], jobs.is_over[job] = UNREAD, 0, False
+    state.overdue.set_aside(job)
     state.clear_job(job)
 
 

@@ -5,7 +5,7 @@ import numpy as np
 from clippool.cell import ending, limits
 from clippool.cell.columns import where
 from clippool.cell.state import State
-from clippool.cell.tables import ACTIVE, OPEN
+from clippool.cell.tables import ACTIVE, OPEN, UNREAD
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Do
 
@@ -22,6 +22,7 @@ def stop_barred(state: State, now: float) -> None:
 
 def tidy(state: State) -> None:
     draws, jobs, workers = state.draws, state.jobs, state.workers
+    state.overdue.prune(jobs.stage == UNREAD)
     state.strikes.keep(workers.fate == 0, jobs.stage == ACTIVE)
     if (is_spent := (jobs.stage != 0) & (jobs.stage != ACTIVE)).any():
         is_spent[draws.job] = False
@@ -49,5 +50,4 @@ def tidy(state: State) -> None:
     for arena in state.by_job:
         arena.fit(jobs.capacity)
         arena.shrink()
-    state.overdue.prune()
     state.eligibility.tidy()
