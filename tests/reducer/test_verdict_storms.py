@@ -35,7 +35,7 @@ async def test_its_jobs_are_redone_a_few_at_a_time_until_all_are(world):
         return sum(all(one.redos for one in leader.holders().values()) for leader in leaders)
 
     await convict(world)
-    await asyncio.sleep(verdicts.REDO_EVERY_S / 2)
+    await asyncio.sleep(verdicts.HASTY_REDO_EVERY_S / 2)
     assert 0 < redone() <= 3 * verdicts.FIRST_REDOS
     await until(lambda: redone() == len(leaders))
 

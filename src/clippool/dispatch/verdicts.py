@@ -6,6 +6,7 @@ so they spread while the ledger is down.
 
 import asyncio
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
@@ -17,6 +18,7 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
+from clippool.protocol.job.job import JobReplica
 from clippool.protocol.placement.partitions import PARTITIONS, node_of
 from clippool.protocol.reports.values import Decision, Entry
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
@@ -26,8 +28,9 @@ REFRESH_S = 1.0
 MAX_READS_PER_S = 3  # of all reducers together. Gossip spreads what any one has read
 OBEY_S = 2.0  # how long a reducer may take to redo its open jobs, before a ban must ask again
 # A verdict on a worker of a large fleet redoes hundreds of jobs, and their leader reads each again. So after
-# the first few, a reducer asks for one at a time. None can close meanwhile without its redo.
-FIRST_REDOS, REDO_EVERY_S = 8, 0.1
+# the first few, a reducer asks for one at a time, the smallest first. None can close without its redo, and
+# one redo serves all verdicts so far, so there is no haste unless an operator waits. See journal/5362.
+FIRST_REDOS, REDO_EVERY_S, HASTY_REDO_EVERY_S = 8, 1.0, 0.1
 CHECKED_AT_ONCE = 50
 
 logger = logging.getLogger(__name__)
@@ -40,6 +43,7 @@ class _Exchange(msgspec.Struct):
     rulings: list[Ruling] = []
     must_obey: bool = False  # answer only once no open job here can close against them
     version: int = 0  # of the map. Then answer instead with the partitions in which it votes, as of that
+    must_redo: bool = False  # with `must_obey`: and only once those jobs have been redone
 
 
 class Verdicts:
@@ -49,6 +53,7 @@ class Verdicts:
         self._rulings, self._now = reducer.replica.rulings, reducer.ports.clock.now
         self._applied = b""  # the digest of the rulings that jobs and schedulers were last told of
         self._unchecked: dict[int, None] = {}  # the open jobs that may owe a redo to those rulings
+        self._hasty_until = -math.inf
         reducer.before_voting.append(self._start)
         reducer.driver.on_decided.append(self._on_decided)
         self._peers.handle_extension("verdicts", self._on_exchange)
@@ -117,7 +122,7 @@ class Verdicts:
             p for p, epoch in enumerate(replica.epochs) if epoch <= message.version <= replica.map.version
         ]
         if message.must_obey:
-            await self._obey(set(voting) if message.version else range(PARTITIONS))
+            await self._obey(set(voting) if message.version else range(PARTITIONS), message.must_redo)
         if message.version:
             return msgspec.msgpack.encode(voting)
         is_same = message.digest == self._rulings.digest
@@ -145,8 +150,9 @@ class Verdicts:
         return bool(job.notes.redos)
 
     def _check(self, keys: Iterable[int]) -> None:
-        was_idle = not self._unchecked
-        self._unchecked |= dict.fromkeys(keys)
+        was_idle, jobs = not self._unchecked, self._reducer.state.jobs
+        sizes = {key: jobs[key].table.draws.count for key in keys if jobs[key].entry}
+        self._unchecked |= dict.fromkeys(sorted(sizes, key=sizes.__getitem__))
         if was_idle and self._unchecked:
             self._reducer.tasks.spawn(self._enforce_in_turn())
 
@@ -160,22 +166,33 @@ class Verdicts:
             if key in jobs and jobs[key].notes.redos:
                 self._unchecked[key] = None
             if self._unchecked and has_asked and asked >= FIRST_REDOS:
-                await asyncio.sleep(REDO_EVERY_S)
+                await self._rest()
             elif self._unchecked and (checked := checked + 1) >= min(CHECKED_AT_ONCE, len(self._unchecked)):
                 checked = 0
                 await asyncio.sleep(TICK_S)
 
-    async def _obey(self, partitions: Container[int]) -> None:
+    async def _rest(self) -> None:
+        until = self._now() + REDO_EVERY_S
+        await asyncio.sleep(HASTY_REDO_EVERY_S)
+        while self._hasty_until < self._now() < until:
+            await asyncio.sleep(HASTY_REDO_EVERY_S)
+
+    async def _obey(self, partitions: Container[int], must_redo: bool) -> None:
         """A job that is sealed may be closing on a promise that was given before the ruling came."""
         jobs, give_up_at = self._reducer.state.jobs, self._now() + OBEY_S
         own = [job for job in jobs.values() if job.entry and job.spec.task and job.partition in partitions]
         sealed_at = {job.key: job.step for job in own if job.is_sealed}
-        self._check(job.key for job in own)
+        if must_redo:
+            self._hasty_until = give_up_at + OBEY_S
+            self._check(job.key for job in own)
+
+        def is_owed(job: JobReplica) -> bool:
+            return must_redo and (bool(job.notes.redos) or job.key in self._unchecked)
+
         while own := [
             job
             for job in own
-            if jobs.get(job.key) is job
-            and (job.step == sealed_at.get(job.key) or job.notes.redos or job.key in self._unchecked)
+            if jobs.get(job.key) is job and (job.step == sealed_at.get(job.key) or is_owed(job))
         ]:
             if self._now() > give_up_at:
                 raise Unavailable("some open jobs are yet to be redone")
@@ -225,6 +242,7 @@ class Verdicts:
         peers, partition_map = self._peers, self._reducer.maps.current
         message = _Exchange(self._rulings.digest, [ruling], must_obey=True)
         message.version = partition_map.version
+        message.must_redo = bool(ruling.verdict and ruling.verdict.kind == "banned")
         body, votes = msgspec.msgpack.encode(message), Counter[int]()
 
         async def tell(reducer: str) -> None:

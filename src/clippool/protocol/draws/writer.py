@@ -75,6 +75,7 @@ class Writer:
         self._jobs = np.zeros(FIRST_JOBS, _JOB)
         self._handles = Index()  # by token. 0 is no handle
         self._free = list(reversed(range(1, FIRST_JOBS)))
+        self._dropped: list[int] = []  # handles, which are free once their changes are gone
         self._backlog, self._runners = Backlog(), dict[int, bytes]()
         self._ages, self._aged = np.zeros(0, AGE), np.zeros(0, np.intp)
         self._age_numbers = np.zeros(0, np.intp)  # each is needed until these changes of its job are saved
@@ -97,10 +98,8 @@ class Writer:
         """Its unsaved changes may or may not be saved."""
         if (handle := self._handles.pop(token, None)) is not None:
             self._jobs["claim"][handle] = self._jobs["token"][handle] = 0
-            self._free.append(handle)
-            self._backlog = self._backlog.only(self._backlog.handles != handle)
-            self._keep_ages(self._aged != handle)
-            self._notes = [one for one in self._notes if one[0] != handle]
+            self._jobs["saved"][handle], self._has_saved = NOT_OVER, True
+            self._dropped.append(handle)
 
     def write(self, changes: Changes) -> None:
         """Of jobs that it has."""
@@ -136,17 +135,21 @@ class Writer:
             self._backlog = self._backlog.only(self._backlog.numbers > saved.take(self._backlog.handles))
             self._keep_ages(self._age_numbers > saved.take(self._aged))
             self._notes = [one for one in self._notes if one[1] > saved[one[0]]]
+            self._free, self._dropped = self._free + self._dropped, []
 
     def _keep_ages(self, are_kept: Flags) -> None:
         self._ages, self._aged = self._ages.compress(are_kept), self._aged.compress(are_kept)
         self._age_numbers = self._age_numbers.compress(are_kept)
 
-    def _keep_latest_ages(self) -> None:
+    def _keep_latest_ages(self, of_jobs: Flags) -> None:
         """So that those of a job that cannot save do not pile up."""
-        keys = draw_keys(self._ages)
-        order, are_kept = np.lexsort((keys, self._aged)), np.ones(len(keys), bool)
-        are_kept[order[:-1]] = (np.diff(keys.take(order)) != 0) | (np.diff(self._aged.take(order)) != 0)
-        self._keep_ages(are_kept)
+        own = of_jobs.take(self._aged).nonzero()[0]
+        keys, handles = draw_keys(self._ages.take(own)), self._aged.take(own)
+        order, are_kept = np.lexsort((keys, handles)), np.ones(len(self._aged), bool)
+        are_last = (np.diff(keys.take(order)) != 0) | (np.diff(handles.take(order)) != 0)
+        if not are_last.all():
+            are_kept[own.take(order[:-1])] = are_last
+            self._keep_ages(are_kept)
 
     def _are_unsaved(self) -> Flags:
         are_unsaved: Flags = (self._jobs["over_in"] != NOT_OVER) & (self._jobs["claim"] > 0)
@@ -186,8 +189,8 @@ class Writer:
         places[handles] = np.arange(len(handles))
         rows = _grouped(places, backlog.handles, are_sent)
         is_cut = not are_whole.take(handles).all()
-        if is_cut or jobs["failures"].take(handles).any() or jobs["batch"].take(handles).any():
-            self._keep_latest_ages()
+        if (are_behind := are_in & (~are_whole | (jobs["failures"] > 0) | (jobs["batch"] > 0))).any():
+            self._keep_latest_ages(are_behind)
         aged = _grouped(places, self._aged, are_in.take(self._aged))
         ages = self._ages.take(aged)
         if is_cut:
