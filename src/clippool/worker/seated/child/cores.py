@@ -30,6 +30,8 @@ class Cores:
         """Adds to its `starved_s`. `held_s` is how long its code has held the main thread."""
         if now > self._read_at:
             self._read_at, self._main_times = now, _times_of(self._main)
+        if not any(self._main_times):  # the system does not say, or the process is out of files
+            return
         before, times = run.core_times, {path: _times_of(path) for path in self._threads_of(run, now)}
         times[self._main], times["held"] = self._main_times, (held_s, held_s)
         if before:
@@ -48,9 +50,10 @@ class Cores:
         if run.offspring and now > self._listed_at:
             self._listed_at = now
             self._groups.clear()
-            for pid in all_pids():
-                with contextlib.suppress(OSError):
-                    self._groups[os.getpgid(pid)].append(pid)
+            with contextlib.suppress(OSError):
+                for pid in all_pids():
+                    with contextlib.suppress(OSError):
+                        self._groups[os.getpgid(pid)].append(pid)
         for command in run.offspring or ():
             for pid in self._groups.get(command.pid, ()):
                 with contextlib.suppress(OSError):
