@@ -17,6 +17,7 @@ from tests.cell.evaluations import result_of
 from tests.cell.fleet import Run, error
 from tests.cell.forms import Forms
 from tests.cell.suspects import Faulty, Wave, convicted, counted_workers, mean_of, replays_in
+from tests.known_issues.scheduled import one_broken_of_few
 
 pytestmark = pytest.mark.slow
 
@@ -293,6 +294,26 @@ def test_a_fleets_only_job_does_not_close_with_a_quick_broken_worker_that_ran_mu
     world, job = one_of_three_scores_zeros(shards, seed)
     assert convicted(world) == [2] and counted_workers(world) == {0, 1}
     assert mean_of(job) == pytest.approx(0.5, abs=0.06) and result_of(job).coverage == 1
+
+
+def test_most_small_jobs_of_a_new_fleet_of_three_close_without_its_broken_worker():
+    runs = [one_broken_of_few(seed, 3, 30) for seed in range(10)]
+    assert sum(covers for _, covers in runs) >= 8 and abs(statistics.fmean(bias for bias, _ in runs)) < 1
+
+
+def test_a_quick_broken_worker_is_found_after_a_wave_that_took_all_the_others():
+    def run_of(worker, _held, random):
+        return (passes := worker and random.random() < 0.5), (6 if passes else 1) * random.lognormvariate(
+            0, 0.3
+        )
+
+    world = fleet_of([250] * 6, run_of)
+    job = world.submit(150, 10)
+    world.run(2.5)
+    for worker in world.workers[1:]:
+        worker.die()
+        world.worker(250, str(len(world.workers)))
+    assert world.finish() and result_of(job).estimate == pytest.approx(0.5, abs=0.03)
 
 
 def waiting_job(heals=False, replay_s=0, **spec):

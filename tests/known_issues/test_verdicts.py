@@ -1,5 +1,6 @@
-"""Open bugs of the estimator."""
+"""Open bugs of the estimator. Those that need a team's own scheduler do not run ours."""
 
+from functools import partial
 from statistics import mean
 
 import numpy as np
@@ -10,9 +11,15 @@ from benchmarks.lost_draws import World, measure
 from clippool.model.causes import SUSPICIONS
 from clippool.pooling.killers import may_have_killed
 from tests.cell.labs import Lab
-from tests.pooling.test_crashes import dated_by_heartbeats, hung_and_long, resumed_more_quickly
-from tests.pooling.test_replaced_workers import overtaken, pooled, with_a_quick_worker
+from tests.known_issues import scheduled
+from tests.pooling.test_replaced_workers import with_a_quick_worker
 from tests.pooling.worlds import holds
+
+pytestmark = pytest.mark.slow
+
+
+def bias_of(story, runs):
+    return mean(story(seed)[0] for seed in range(runs))
 
 
 def known(reason, raises=AssertionError):
@@ -31,10 +38,9 @@ def test_a_quick_broken_worker_is_cut_after_a_wave_that_took_all_the_others():
     assert all(result.estimate == pytest.approx(truth, abs=0.03) for result, truth in runs)
 
 
-@known("a dozen rollouts beside other workers' are too few to convict a worker")
-def test_a_short_job_that_a_broken_worker_mostly_ran_has_a_true_estimate():
-    result, truth = overtaken(0, shards=30)
-    assert result.estimate == pytest.approx(truth, abs=0.1)
+@known("a handful of low scores do not tell a broken worker from one that drew hard tasks")
+def test_a_short_job_that_a_broken_worker_of_three_ran_has_a_true_estimate():
+    assert abs(bias_of(partial(scheduled.one_broken_of_few, workers=3, shards=10), 8)) < 0.25
 
 
 @known("after a wave that takes every draw of some age, only slow tasks show what such draws score")
@@ -43,39 +49,30 @@ def test_two_waves_leave_no_bias_in_a_large_job_of_two_rollouts_a_task():
     assert abs(bias) < 0.25
 
 
-@pytest.mark.slow
 @known("jobs that end before any broken worker has run enough to stand out count its scores")
 def test_a_new_fleets_first_jobs_have_no_bias_from_its_broken_workers():
     lab = Lab("slow passes", jobs=((30, 4),) * 8, slow=0, broken=6, preempted=0, crashed=0)
     assert abs(lab.run(0).bias) < 0.25
 
 
-@known("between two heartbeats, a machine that goes looks like a draw that killed it as it ended")
-def test_a_steady_loss_of_machines_leaves_no_bias_in_draws_that_are_briefer_than_a_heartbeat():
-    assert abs(mean(dated_by_heartbeats(seed, 0.3, at_ends=False) for seed in range(10))) < 0.006
+@known("the estimator compares ages only to the second")
+def test_a_steady_loss_of_machines_leaves_no_bias_in_brief_draws():
+    assert abs(bias_of(scheduled.brief_lone_deaths, 1)) < 0.25
 
 
 @known("a few deaths' ages do not tell killers from machines, where draws end at any age")
 def test_a_small_job_whose_draws_kill_their_workers_as_they_end_has_no_bias():
-    def error(rng):
-        first, again = scores = 1.0 * (rng.random((2, *shape)) < 0.5)
-        first_s, again_s = np.where(scores, 10, 50) * rng.lognormal(0, 0.6, scores.shape)
-        counted, seconds = np.where(is_lost := rng.random(shape) < 0.1, (again, again_s), (first, first_s))
-        result = pooled(counted, np.full(shape, ""), None, seconds, first_s * is_lost, "died")
-        return (result.estimate - first.mean()) / result.stderr
-
-    shape = 200, 1
-    assert abs(mean(error(np.random.default_rng(seed)) for seed in range(60))) < 0.25
+    assert abs(bias_of(scheduled.killers_at_ends, 8)) < 0.25
 
 
 @known("a few draws that ended just before a close do not show that the others were about to")
 def test_a_small_job_that_is_resumed_on_quicker_machines_has_no_bias():
-    assert abs(mean(resumed_more_quickly(seed, 40) for seed in range(10))) < 0.25
+    assert abs(bias_of(scheduled.resumed_on_quicker_machines, 8)) < 0.25
 
 
-@known("reports do not say which draws the earlier job began, and a few stand-ins do not show its hangs")
+@known("a few stand-ins do not show which of the earlier job's draws were hung")
 def test_a_job_that_is_resumed_early_with_hung_and_long_draws_has_no_bias():
-    assert abs(mean(hung_and_long(120))) < 0.006
+    assert abs(bias_of(scheduled.resumed_with_hangs, 3)) < 0.25
 
 
 @known("workers that lose half of their passes, and share only slow shards' tails, are too faint to find")

@@ -99,6 +99,8 @@ class Accounts(Table):
                 {self.pages[page]: own[page].tobytes() for page in where(own.any(1)).tolist()}
                 | ({_HASTY: b""} if self.is_hasty[row] else {}),
             )
+        if rest := self.units.sum() - self.units[rows].sum():  # no worker has this name
+            stored[_AFTER_TEAM] = 0, 0, stored.get(_AFTER_TEAM, (0, 0, 0))[2] + float(rest), {}
         return msgspec.msgpack.encode(stored)
 
     def restore(self, packed: bytes, in_use: Array) -> None:

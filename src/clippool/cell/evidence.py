@@ -29,7 +29,9 @@ from clippool.model.scopes import local_scope, may_testify
 FULL_BLOCK, FULL_SHARD = 16, 6  # units of a group, and draws of a shard, that need wait for no more
 LATE_RUNS = 0.03  # the share of a job's open runs that a ripe run may have overtaken
 OLD_SLOTS, LONGER = 1 / 8, 4  # the share of a worker's slots that old draws may hold, and how much longer
+SMALL_SHARD = 3  # rollouts
 _SHARD_BITS = 21
+_ANY_SHARD = (1 << _SHARD_BITS) - 1
 
 
 class Weighed(NamedTuple):
@@ -142,22 +144,29 @@ def _units(state: State, kept: Array, at: Array) -> tuple[Array, _Units]:
     """Of the blocks that are full, or whose jobs have ended. Also returns the places of their records."""
     jobs, ripe = state.jobs, kept.take(at)
     job, worker = ripe["job"].astype(np.intp), ripe["worker"].astype(np.intp)
-    is_whole = _are_whole(state, job, worker)
-    keys = (((job << 4 | ripe["metric"]) << 10 | ripe["group"]) << 1 | is_whole) << _SHARD_BITS | ripe[
-        "shard"
-    ]
-    order = np.lexsort((worker, keys)) if state.workers.runs_shards.any() else keys.argsort()
-    at, keys, is_whole, job, worker = (one.take(order) for one in (at, keys, is_whole, job, worker))
-    is_first = ~is_whole | are_first(keys) | are_first(worker)
-    firsts, unit = where(is_first), is_first.cumsum() - 1
-    sizes, job, is_whole = np.diff(firsts, append=len(at)), job.take(firsts), is_whole.take(firsts)
-    scores = np.bincount(unit, kept["score"].take(at)) / sizes
+    is_whole, per_shard = _are_whole(state, job, worker), jobs.per_shard.take(job)
+    keys = ((job << 4 | ripe["metric"]) << 10 | ripe["group"]) << 1 | is_whole
+    keys = keys << _SHARD_BITS | ripe["shard"]
+    is_small = (per_shard <= SMALL_SHARD) & ~is_whole
+    has_ties = is_small.any() or state.workers.runs_shards.any()
+    order = np.lexsort((ripe["began"], worker, keys)) if has_ties else keys.argsort()
+    at, keys, job, is_whole, is_small = at[order], keys[order], job[order], is_whole[order], is_small[order]
+    is_new = are_first(keys) | are_first(worker.take(order))
+    firsts = where(is_first := is_new | ~is_whole)
+    unit, sizes = is_first.cumsum() - 1, np.diff(firsts, append=len(at))
+    keys, job, is_whole, is_small = keys[firsts], job[firsts], is_whole[firsts], is_small[firsts]
+    scores, of = np.bincount(unit, kept["score"].take(at)) / sizes, kept.take(at.take(firsts))
     scores[is_whole & (sizes < jobs.per_shard.take(job))] = np.nan
-    block = are_first(keys.take(firsts) >> _SHARD_BITS * is_whole << _SHARD_BITS * is_whole).cumsum()
+    block = are_first(np.where(is_whole, keys | _ANY_SHARD, keys)).cumsum()
     full = np.where(is_whole, FULL_BLOCK, np.minimum(jobs.per_shard.take(job), FULL_SHARD))
     is_due = (np.bincount(block).take(block) >= full) | (jobs.left == 0).take(job)
-    units = _Units(block, scores, sizes, kept.take(at.take(firsts)))
-    return at.compress(is_due.take(unit)), units.only(where(is_due))
+    # A small shard ranks too few. So each worker's earliest draw of it is ranked within its group instead.
+    block = are_first(np.where(is_whole | is_small, keys | _ANY_SHARD, keys)).cumsum()
+    is_due &= (
+        ~is_small | (np.bincount(block, is_due).take(block) >= 2 * FULL_BLOCK) | (jobs.left == 0).take(job)
+    )
+    is_used = is_due & (~is_small | is_new.take(firsts) & of["is_first"])
+    return at.compress(is_due.take(unit)), _Units(block, scores, sizes, of).only(where(is_used))
 
 
 def _bet(state: State, units: _Units, now: float) -> list[Weighed]:

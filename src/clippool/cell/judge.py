@@ -31,10 +31,11 @@ from clippool.model.spec import Spec
 
 CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
 # The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
-SUSPECTED, LEAST_SUSPECTED = 6.0, 3.0
+SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 2.0  # the last is taken off for a worker with no record yet
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
-ALARMING_SHIFT = 0.5  # deviations, by which the workers that raise an alarm are taken to be off
+# An alarm takes this share of a fleet, who are taken to be so many deviations off. Fewer are each checked.
+ALARMING_SHARE, ALARMING_SHIFT = 0.01, 0.5
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
 ALARMS, SOUND_TAIL = np.log([300, 3_000, 30_000]), 8  # a sound worker is past x under 8 / exp(x) of the time
 BUDGET, MAX_CREDIT = 0.005, 1_000  # replays for each draw that counts, and how many may be saved up or owed
@@ -123,6 +124,7 @@ class Judge:
         """By account."""
         accounts, workers = self._state.accounts, self._state.workers
         least = np.full(accounts.capacity, SUSPECTED + math.log(max(workers.count, 1)))
+        least -= NEW * (accounts.units < RECORD_UNITS)
         if len(high := where((accounts.level >= LEAST_SUSPECTED) & (accounts.unit > 1))):
             forms = {(one.name, one.team): one.form for one in workers.info[workers.kind > 0]}
             is_cheap = [
@@ -229,7 +231,9 @@ class Judge:
         pages = np.unique(jobs.pages[jobs.pages >= 0])
         is_high = accounts.evidence[own][:, pages].min(2).max((1, 2), initial=0)[:, None] > ALARMS
         expected, slots = len(own) * SOUND_TAIL / np.exp(ALARMS), state.workers.slots[are_present(state)]
-        is_alarming = is_high.sum(0) > expected + 3 * expected**0.5 + 0.5
+        is_alarming = is_high.sum(0) > np.maximum(
+            expected + 3 * expected**0.5 + 0.5, ALARMING_SHARE * len(own)
+        )
         # For each worker that stands out, about as many again have yet to.
         share, units = (
             2 * (slots @ is_high * is_alarming).max() / slots.sum(),

@@ -114,6 +114,7 @@ def review(state: State, running: Running, now: float) -> None:
             np.maximum.at(workers.trial_at, running.worker[at], now + running.age_s[at].astype(float))
     if (workers.slowness > 1).any():
         _estimate(state, running)
+    if (workers.slowness > 1).any():
         _stop(state, running, now)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+from clippool.cell.accounts import MAX_STORED
 from clippool.cell.judge import Judge
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.errors import ClippoolError, NotFound, Unavailable
@@ -22,6 +23,7 @@ class Judging:
         self._port, self._judge, self._change, self._key = port, judge, change, f"records/{key_of(task):016x}"
         self._store_at: float | None = None  # None while the stored table is read or written
         self._recalling, self._is_closed = set[str](), False
+        self._began_at = port.now()  # a young table changes most, and so is stored more often
         port.spawn(self._restore())
 
     def close(self) -> None:
@@ -85,4 +87,5 @@ class Judging:
             if packed:
                 await self._port.store(self._key, packed)
         finally:
-            self._store_at = self._port.now() + max(STORE_EVERY_S, accounts / STORED_A_SECOND)
+            wait_s = min(min(accounts, MAX_STORED) / STORED_A_SECOND, (self._port.now() - self._began_at) / 2)
+            self._store_at = self._port.now() + max(STORE_EVERY_S, wait_s)
