@@ -84,7 +84,7 @@ class Run:
         handles = [await self.client.submit(one, min_coverage=1.0, deadline_s=3600, **spec) for one in ids]
         work = partial(sdk.work, self.cluster.urls, self.cluster.token, ids, shards, is_whole)
         processes = min(12 * options.reducers, options.workers)
-        with multiprocessing.get_context("fork").Pool(processes) as senders:
+        with multiprocessing.get_context("spawn").Pool(processes) as senders:
             senders.map(work, [range(first, options.workers, processes) for first in range(processes)])
         self.reporter = self.client.reporter("w0", spool=False)
         return [
