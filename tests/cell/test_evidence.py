@@ -13,6 +13,8 @@ from clippool.cell import judge, lengths, ranks
 from clippool.cell.trials import FIRST_REPLAY
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
+from clippool.protocol.reports.sources import Folds
+from clippool.protocol.reports.values import Reports
 from tests.cell.evaluations import result_of
 from tests.cell.fleet import Run, error
 from tests.cell.forms import Forms
@@ -480,3 +482,13 @@ def test_a_broken_shared_worker_beside_a_teams_own_counts_in_no_other_teams_job(
     world.finish(world.submit(200, 1, "blue"))
     assert 0 not in counted_workers(world) and ("0", None) in world.verdicts
     assert all(("scattered" in one.reason) == bool(score) for one, _ in world.convictions)
+
+
+def test_no_report_is_charged_to_a_worker_whose_draws_a_verdict_stopped():
+    world = fleet_of([4] * 3, lambda *_: (1, 2))
+    job = world.submit(30, 1)
+    world.run(1)
+    world.rule(("0", None), Verdict(worker="0", kind="banned", reason=""))
+    world.finish()
+    folds = Folds(job.spec, Reports(draws=job.draws())).for_pooling(None)
+    assert job.lost and set(map(folds.name_of, folds.rows["worker"].tolist())) == {"1", "2"}

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import UNSET
 
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.model.censoring import MIN_AGE_S
+from clippool.model.censoring import MIN_AGE_S, has_age
 from clippool.model.draws import DRAW, Draws, Runner, Stage
 from clippool.model.note import Note
 from clippool.model.provenance import CENSORING_CAUSES, LostDraw, source_key
@@ -123,7 +123,9 @@ def saved_rollouts(spec, draws, open_as):
                     tuple(lost),
                     team=runner.team,
                     token=runner.token,
-                    dealt_to=next((one.lost_by for one in lost if one.cause in CENSORING_CAUSES), None),
+                    dealt_to=next(
+                        (one.lost_by for one in filter(has_age, lost) if one.cause in CENSORING_CAUSES), None
+                    ),
                 )
             )
         elif lost:

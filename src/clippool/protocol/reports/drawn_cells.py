@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.causes import SUSPICIONS, Cause
+from clippool.model.censoring import has_age
 from clippool.model.draws import Draws, Runner, text_sizes
 from clippool.model.provenance import CENSORING_CAUSES, LostDraw, Provenance, Source, source_key
 from clippool.model.rollouts import SCORED, UNSCORED, Layout
@@ -148,7 +149,8 @@ def source_of(runner: Runner) -> Provenance:
 
 
 def _first_loser(lost: tuple[LostDraw, ...]) -> tuple[str, str] | None:
-    return next((one.lost_by for one in lost if one.cause in CENSORING_CAUSES and one.lost_by), None)
+    censored = (one for one in lost if one.cause in CENSORING_CAUSES and has_age(one))
+    return next((one.lost_by for one in censored if one.lost_by), None)
 
 
 def _pending_cells(

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
+from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Draws, Runner
 from clippool.model.provenance import EVERY_ROLLOUT, source_key
 from clippool.model.rows import Rows
@@ -116,10 +117,13 @@ class DrawnFold:
         self.rows["worker"] = self._fleet.name_keys.take(charged)
 
     def _charged(self, lowest: Ints, ran_lowest: Ints) -> Ints:
-        """The runner that was dealt each report's lowest rollout, even if it lost that through no fault."""
+        """The runner that was dealt each report's lowest rollout, even if it lost that through no fault.
+
+        A draw with no age never began, or is that of a worker that was put out.
+        """
         lost, report = self._lost, self._report.take(self._lost.rollout // self._size)
         is_censored = (lost.cause == int(Cause.PREEMPTED)) | (lost.cause == int(Cause.SLOW_WORKER))
-        at = (is_censored & (lost.rollout == lowest.take(report))).nonzero()[0]
+        at = (is_censored & (lost.age_s > MIN_AGE_S) & (lost.rollout == lowest.take(report))).nonzero()[0]
         at = at[np.diff(report[at], prepend=-1) != 0]
         ran_lowest[report[at]] = self._losers[at]
         return ran_lowest
