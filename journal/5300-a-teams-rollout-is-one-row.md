@@ -24,7 +24,7 @@ and a restore were cells beside the whole reports, with their `uri`s in a third 
 
 ## Checks against 0.15
 
-- With that mark switched off, all 48 recorded stories gave 0.15's answers. With it, three differ from one step on, where a sound rerun now beats the redone worker. `stories.MENDED_FROM` names them.
+- With that mark switched off, all 48 recorded stories gave 0.15's answers, and so did 99 new ones. With it, three of the 48 differ from one step on, where a sound rerun now beats the redone worker. `stories.MENDED_FROM` names them.
 - A vote that 0.15 logged names its cells only by their digest. We replayed 60 random logs that 0.15 itself wrote, with rivals, lists and redos. At first 38 failed: a pending rollout that came with a `uri` had left a hash in its cell. All 60 now replay.
 - The fold of sent rows gives the same bytes as the fold of packed rollouts, on 120 random jobs.
 
@@ -42,7 +42,7 @@ alternating runs, or of two in the last two rows. CPU is the sum over the three 
 | The room for links is freed if no row needed one | 2.5, 3.3 | 1.1, 1.5 | 1.4, 1.7 | 89, 89 |
 | The first large part foretells the room for text | 3.2, 3.3 | | 1.7, 1.7 | 78, 80 |
 
-So rows alone made saving no quicker. Their gain is at the close. The aim of 1 µs is missed. With a `uri`, the receiver takes 0.18 µs to decode an object for each rollout and 0.48 to pack it,
+A frame of 2,000 whole reports took a replica 40 and 46 µs before, and 42 and 43 after. Rows alone made saving no quicker. Their gain is at the close. The aim of 1 µs is missed. With a `uri`, the receiver takes 0.18 µs to decode an object for each rollout and 0.48 to pack it,
 and each replica about 0.38 to place it. Sending rows in the frames would save part of that, but needs a new message from the SDK and a second set of verdicts.
 
 ## What went wrong

@@ -1,8 +1,8 @@
-"""Single rollouts: one as it is reported, one as it is read back, and where a job keeps them.
+"""Single rollouts: one as it is reported, one as it is read back, and how a job numbers them.
 
-A job's table has three ranges of *cells*. The first has a cell for each shard's whole report. The second has
-one for each rollout's scores, and the third one for the draws that each rollout has lost so far. A rollout
-travels and is stored as a packed report whose `shard` is the number of its cell.
+A rollout travels as a packed report whose `shard` is the number of a *cell*. A job has three ranges of those.
+The first has a cell for each shard's whole report, the second one for each rollout's scores, and the third
+one for the draws that each rollout has lost so far. A replica keeps a rollout as a row: see `model.draws`.
 """
 
 import struct

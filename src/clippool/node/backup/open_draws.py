@@ -1,7 +1,7 @@
-"""An open job's draws in a series. They are saved as they are, and a restore gives them back as cells.
+"""An open job's draws in a series. They are saved as they are, and a restore gives them back as sent rows.
 
-A cluster whose disks went back numbers its new draws as the forgotten ones were numbered. Rows cannot settle
-which of two scores came first, but a cell always counts in place of its rollout's draws.
+A cluster whose disks went back numbers its new draws as the forgotten ones were numbered. A leader's rows
+cannot settle which of two scores came first, but a sent row always counts in place of its rollout's draws.
 """
 
 from collections.abc import Container, Iterable, Iterator
