@@ -85,7 +85,8 @@ def finish_tasks(cluster, client, promised, suffix=""):
         cli("verify", name + suffix, env=env)
 
 
-def test_its_folders_keep_every_draw(tmp_path):
+def test_its_folders_keep_every_draw(tmp_path, monkeypatch):
+    monkeypatch.setattr(stories, "MENDED_FROM", {})  # 0.15 made those jobs before it stopped
     with from_fixture(tmp_path, FIXTURE) as cluster, clippool.Client(cluster.urls, cluster.token) as client:
         promised, recorded = promised_in(tmp_path), stories.recorded()
         cluster.start(*cluster.names)
