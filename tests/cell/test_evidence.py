@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from clippool.cell import judge, lengths, ranks
+from clippool.cell import evidence, judge, lengths, ranks
 from clippool.cell.trials import FIRST_REPLAY
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
@@ -19,6 +19,7 @@ from tests.cell.evaluations import result_of
 from tests.cell.fleet import Run, error
 from tests.cell.forms import Forms
 from tests.cell.suspects import Faulty, Wave, convicted, counted_workers, mean_of, replays_in
+from tests.cell.world import World
 from tests.known_issues.scheduled import one_broken_of_few
 
 pytestmark = pytest.mark.slow
@@ -81,6 +82,24 @@ def test_a_tenth_of_a_new_fleet_is_caught_before_any_job_closes(fault, most_shar
     assert statistics.median(wave.delays) <= most_shards and convicted(wave.world) == [0, 1, 2, 3]
     assert counted_workers(wave.world) == set(range(4, 40)) and wave.jobs[0].convicted == set("0123")
     assert len(wave.world.starts) < 1.07 * 40 * 200
+
+
+def test_a_large_fleets_jobs_are_weighed_a_few_at_a_time(monkeypatch):
+    def weigh(state, only, now):
+        held, (count, weighed) = len(state.records), real(state, only, now)
+        shares.extend([count / held] if held > 4 * judge.RECORDS_A_TURN else [])
+        return count, weighed
+
+    shares, real = [], evidence.weigh
+    monkeypatch.setattr(judge, "RECORDS_A_TURN", 50)
+    monkeypatch.setattr(evidence, "weigh", weigh)
+    world = World(lambda held, random: Run(random.expovariate(1), (random.random() < 0.5,)))
+    world.worker(8, "wrong", task=lambda held, random: Run(random.expovariate(1), (0,)))
+    world.fleet(19, 8)
+    for owner in range(20):
+        world.submit(50, 8, owner=str(owner))
+    world.finish()
+    assert shares and max(shares) < 0.5 and [one.worker for one in world.convictions] == ["wrong"]
 
 
 def test_a_good_record_does_not_slow_a_conviction():

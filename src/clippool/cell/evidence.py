@@ -70,17 +70,14 @@ def note_old(state: State, running: Running) -> None:
     records.keep(state, rows[is_due & (draws.phase[rows] == OPEN)])
 
 
-def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weighed]]:
-    """All jobs, or those that are flagged. Returns how many records it read.
-
-    After it has weighed all, no record names a worker's row that `upkeep` may give back.
-    """
+def weigh(state: State, only: Array, now: float) -> tuple[int, list[Weighed]]:
+    """The jobs that are flagged. Returns how many records it read."""
     jobs, workers = state.jobs, state.workers
     if not state.records:
         return 0, []
-    kept = state.records.all() if only is None else state.records.take(only)
+    kept = state.records.take(only)
     job, worker = kept["job"].astype(np.intp), kept["worker"].astype(np.intp)
-    is_valid = (jobs.token.astype(np.uint32).take(job, mode="clip") == kept["token"]) & (kept["token"] > 0)
+    is_valid = _are_current(state, kept)
     is_valid &= kept["is_first"] | ~_are_whole(state, job := job * is_valid, worker)
     is_unread = is_valid & (jobs.stage == UNREAD).take(job)
     is_valid &= state.eligibility.allowed[workers.kind.take(worker), jobs.audience.take(job)]
@@ -99,13 +96,22 @@ def weigh(state: State, only: Array | None, now: float) -> tuple[int, list[Weigh
     kind, found = workers.kind.take(units.of["worker"]), list[Weighed]()
     for code in dict.fromkeys(codes.take(distinct(kind)).tolist()):
         found += _bet(state, units.only(where((codes == code).take(kind))), now)
-    if only is None:
-        is_valid[at] = False
-        kept = kept.compress(is_valid & ~has_ended | is_unread)
-        state.records.replace(kept)
-        workers.has_records[:] = False
-        workers.has_records[kept["worker"]] = True
+    is_valid[at] = False
+    state.records.add(kept.compress(is_valid & ~has_ended | is_unread))
     return len(job), found
+
+
+def drop_weighed(state: State) -> None:
+    """After that, no record names a worker's row that `upkeep` may give back."""
+    kept = state.records.all()
+    state.records.replace(kept := kept.compress(_are_current(state, kept)))
+    state.workers.has_records[:] = False
+    state.workers.has_records[kept["worker"]] = True
+
+
+def _are_current(state: State, kept: Array) -> Array:
+    tokens = np.ascontiguousarray(kept["token"])
+    return (state.jobs.token.astype(np.uint32).take(kept["job"], mode="clip") == tokens) & (tokens > 0)
 
 
 def _are_whole(state: State, job: Array, worker: Array) -> Array:

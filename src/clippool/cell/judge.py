@@ -45,6 +45,7 @@ MAX_PROBATIONS, MAX_PROBATION_CREDIT = (
 )  # the first is at once. They have a budget of their own, in units
 FREE_DRAWS = 20  # for so many of a suspect's draws, a job waits for others to bring evidence, with no replays
 WEIGH_S_PER_RECORD = 1e-5
+RECORDS_A_TURN = 100_000  # a large fleet's jobs are weighed a few at a time, so that no turn is long
 
 
 class _Check(NamedTuple):
@@ -57,6 +58,7 @@ class _Check(NamedTuple):
 class Judge:
     def __init__(self, state: State, now: float) -> None:
         self._state, self._weigh_at = state, now
+        self._parts = self._parts_left = 0  # of the jobs, in this pass over them all
         self.found: list[tuple[Subject, Verdict | None]] = []  # for the driver to take. None frees a worker
         self.pauses = 0  # while the driver has any, every job is held
         self.probations: dict[Subject, Probation] = {}
@@ -134,11 +136,17 @@ class Judge:
         return accounts.level >= np.maximum(least, np.maximum(accounts.checked + CLEARED, LEAST_SUSPECTED))
 
     def review(self, running: Running, now: float) -> bool:
-        """Returns whether it weighed every job."""
+        """Returns whether it has finished a pass over every job."""
         state = self._state
         if is_due := now >= self._weigh_at:
             evidence.note_old(state, running)
-            self._weigh_at = now + WEIGH_S_PER_RECORD * self._weigh(None, now)
+            if not self._parts_left:
+                self._parts = self._parts_left = len(state.records) // RECORDS_A_TURN + 1
+            self._parts_left -= 1
+            part = np.arange(state.jobs.capacity) % self._parts == self._parts_left
+            self._weigh_at = now + WEIGH_S_PER_RECORD * self._weigh(part, now)
+        if is_due := is_due and not self._parts_left:
+            evidence.drop_weighed(state)
             state.accounts.trim(np.unique(state.workers.account))
             # These may close at a goal or a deadline. A fleet that is starting has workers that seem slow.
             hasty.name_unvouched(state, now > state.jobs.ends_at - state.jobs.deadline_s + LEASE_S)
@@ -177,7 +185,7 @@ class Judge:
     def _level(self) -> float:
         return CONVICTED + math.log(max(self._state.workers.count / USUAL_WORKERS, 1))
 
-    def _weigh(self, only: Array | None, now: float) -> int:
+    def _weigh(self, only: Array, now: float) -> int:
         """It convicts the worst first, since a broken worker makes the others seem to err the other way."""
         accounts = self._state.accounts
         count, weighed = evidence.weigh(self._state, only, now)
