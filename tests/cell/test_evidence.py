@@ -99,7 +99,7 @@ def test_a_large_fleets_jobs_are_weighed_a_few_at_a_time(monkeypatch):
     for owner in range(20):
         world.submit(50, 8, owner=str(owner))
     world.finish()
-    assert shares and max(shares) < 0.5 and [one.worker for one in world.convictions] == ["wrong"]
+    assert shares and max(shares) < 0.5 and [one.worker for one, _ in world.convictions] == ["wrong"]
 
 
 def test_a_good_record_does_not_slow_a_conviction():
