@@ -1,6 +1,9 @@
 """Turns the shards whose rows are not just their rollouts into whole reports, which any reader can take.
 
 Each is first folded as if its rows were single rollouts, and then given the figures of its summaries.
+
+In a job that has lost draws, so are the shards whose rollouts ran together. Preemption takes such a shard
+whole, and the estimator corrects for that only if its report has one length.
 """
 
 from collections.abc import Callable
@@ -10,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.causes import Cause
-from clippool.model.draws import Draws
+from clippool.model.draws import Draws, Stage
 from clippool.model.provenance import EVERY_ROLLOUT, LostDraw, Provenance, Source, source_key
 from clippool.model.rollouts import Layout, has_blocks
 from clippool.model.rows import Rows
@@ -35,7 +38,23 @@ _CAUSES: list[Any] = [cause.name.lower() for cause in Cause]
 
 
 def has_summaries(spec: Spec, draws: Draws) -> bool:
-    return bool(spec.task and draws.rows) and (has_blocks(spec) or bool(are_summaries(draws.array).any()))
+    if not (spec.task and draws.rows):
+        return False
+    return has_blocks(spec) or bool(are_summaries(draws.array).any() or len(_ran_together(spec, draws)))
+
+
+def _ran_together(spec: Spec, draws: Draws) -> Ints:
+    """The shards whose rows were all scored by one call of a shard function, and so have one length."""
+    keys, size = [key for key, one in draws.runners.items() if one.runs_shards], Layout.of(spec).per_shard
+    if not keys or size == 1 or spec.seeded or not (draws.array["stage"] == int(Stage.LOST)).any():
+        return np.zeros(0, np.intp)
+    rows = draws.array.take(drawn_of(draws.array, Cause.RETRIED).counted)
+    shards = rows["rollout"].astype(np.intp) // size
+    firsts = rows.take(shards.searchsorted(shards))
+    are_alike = (rows["seconds"] == firsts["seconds"]) & (rows["runner"] == firsts["runner"])
+    are_alike &= np.isin(rows["runner"], np.array(keys, np.uint64))
+    found: Ints = (np.bincount(shards, are_alike) == size).nonzero()[0]
+    return found
 
 
 def with_whole_reports(
@@ -48,6 +67,7 @@ def with_whole_reports(
     shards, is_absent = rows["rollout"][counted].astype(np.intp) // size, are_absent(rows).take(counted)
     # A job that plans its rollouts has the absent ones as unscored, like any row with no score.
     is_whole[shards[are_summaries(rows).take(counted) & ~(is_absent & bool(spec.planned_rollouts))]] = True
+    is_whole[together := _ran_together(spec, draws)] = True
     are_folded = is_whole.take(rows["rollout"] // size)
     rest = draws.take((~are_folded).nonzero()[0])
     if only_complete:
@@ -62,6 +82,7 @@ def with_whole_reports(
         counted = counted[np.isin(shards, reports["shard"])]
         _give_figures(spec, reports, draws, counted, counts := counts_of(planned_sizes(spec), draws, counted))
         names = _give_sources(spec, reports, names, rows["rollout"][counted].astype(np.intp), counts)
+        names = _timed_whole(reports, names, together)
     both = np.concatenate([reports, stored.array]) if stored.rows else reports
     both = both.take(both["shard"].argsort(kind="stable"))
     return Reports(both.tobytes(), {**stored.names, **names}, draws.metrics, uris=stored.uris, draws=rest)
@@ -109,6 +130,17 @@ def _give_sources(
             sources[at] = _of_blocks(source, blocks, inner.get(reports["shard"].item(at), []))
     reports["worker"] = keys = list(map(source_key, sources))
     return dict(zip(keys, sources, strict=True))
+
+
+def _timed_whole(reports: Rows, names: dict[int, Source], shards: Ints) -> dict[int, Source]:
+    """These shards keep their scores. Returns the names."""
+    sources = list(map(names.__getitem__, reports["worker"].tolist()))
+    for at in np.isin(reports["shard"], shards).nonzero()[0].tolist():
+        if isinstance(source := sources[at], Provenance) and (size := len(source.seconds) // 4) > 1:
+            whole = _of_blocks(source, Blocks(size, size), [])
+            sources[at] = replace(source, lost=whole.lost, seconds=whole.seconds)
+            reports["worker"][at] = source_key(sources[at])
+    return dict(zip(reports["worker"].tolist(), sources, strict=True))
 
 
 def _of_blocks(source: Provenance, blocks: Blocks, inner: list[LostDraw]) -> Provenance:

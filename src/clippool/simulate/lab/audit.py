@@ -182,6 +182,8 @@ def _find_counted(lab: Lab, job: Planned, reports: list[CountedReport], draws: D
     scores, seconds = np.full((2, job.shards, job.rollouts), np.nan)
     for report in reports:
         listed, lengths = report.scores, report.seconds or ()
+        if lab.function == "list" and len(lengths) == 1:
+            lengths = list(lengths) * job.rollouts
         if not isinstance(listed, list) or not len(listed) == len(lengths) == job.rollouts:
             raise Wrong(f"the report of shard {report.shard} does not list its rollouts")
         given = [score for score in listed if score is not None]
