@@ -5,6 +5,7 @@ from typing import get_args
 import msgspec
 import pytest
 
+from clippool import Client
 from clippool.model.errors import Invalid
 from clippool.simulate.lab.figures import summarize
 from clippool.simulate.lab.presets import (
@@ -39,11 +40,15 @@ def with_times(run, *times_s):
 
 @pytest.mark.integration
 @pytest.mark.parametrize(("world", "function"), list(zip(AGENTS_WORLDS, get_args(Form), strict=True)))
-def test_a_small_fleet_finishes_through_preemption_and_says_what_it_lost(run, world, function):
+def test_a_small_fleet_finishes_through_preemption_and_says_what_it_lost(run, cluster, world, function):
     size = {"jobs": 3, "shards": 20, "rollouts": 3, "workers": 4, "slots": 4, "rollout_s": 0.2}
     summary = summarize(*run(agents(world, function, **size, in_waves=0, crashed=0, seed=1)))
     assert summary.jobs == 3 and summary.draws["interrupted"] > 0 and summary.redrawn["preempted"] > 0
     assert any("bias_se" in line for line in summary.lines())
+    with Client(cluster.urls, cluster.token) as client:
+        reports = [one for job in range(3) for one in client.job(summary.lab.job_id(job)).reports()]
+    # Preemption takes a list's whole shard, which the estimator can tell only by its having one length.
+    assert {len(one.seconds) for one in reports if one.lost} == {1 if function == "list" else 3}
 
 
 @pytest.mark.integration
