@@ -45,9 +45,12 @@ alternating runs, or of two in the last two rows. CPU is the sum over the three 
 A frame of 2,000 whole reports took a replica 40 and 46 µs before, and 42 and 43 after. Rows alone made saving no quicker. Their gain is at the close. The aim of 1 µs is missed. With a `uri`, the receiver takes 0.18 µs to decode an object for each rollout and 0.48 to pack it,
 and each replica about 0.38 to place it. Sending rows in the frames would save part of that, but needs a new message from the SDK and a second set of verdicts.
 
+Making the rows that a `from_job` inherits takes 0.5 s of CPU for a million of a leader's, where it took 4 s, and 1.4 s for a team's. Those still pass through packed rollouts, to be ranked with the late ones.
+
 ## What went wrong
 
 - A ban left the ages of the banned worker's lost draws in the rows that came from 0.15 or from a backup. A redo now rewrites those lists (`RedoDecision.takes_ages`). 0.15's own redos do not, so their digests hold.
+- Under `replicate:2`, a resumed job was 0.0072 ± 0.0016 too low over 30 seeds. A copy behind an open draw was dropped if it had scored, and kept with its age if it still ran. Now both are dropped, and the error is +0.001 ± 0.0017.
 - A resumed job learned its lengths from the inherited rows. On a fleet that was far slower, it then stopped every draw as hung. It now learns lengths only from its own.
 - A page of rollouts was cut only between blocks of 64, so long lists of lost draws made it too large.
 
@@ -57,7 +60,6 @@ and each replica about 0.38 to place it. Sending rows in the frames would save p
 - Packed rollouts remain as frames, as late reports, in backups, in 0.15's results, and as the view that `GET /reports` reads. So `fold.py` stays, and also folds a job that has both whole reports and rollouts.
 - A restore gives a leader's draws back as sent rows, with their lost draws, since old disks reuse draws' numbers. Such a job folds by that slower way.
 - Both known issues on a redone worker's whole report stay. Keeping such a report in a cancelled job would show it in place of its rerun.
-- Under `replicate:2`, a job that was cancelled at 8 s and resumed was 0.012 ± 0.004 too low over ten seeds, toward slow outcomes. Its cause was not found.
 
 ## Old tests
 

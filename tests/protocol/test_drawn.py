@@ -145,6 +145,12 @@ def test_a_worker_that_is_left_out_takes_away_its_scores_and_its_ages_but_no_los
     assert kept.lost == (LostDraw(1, "preempted", 0.001, ("b", "")),)
 
 
+def test_a_resumed_job_keeps_no_copy_that_was_behind_an_open_draw_however_it_ended():
+    rows = still_open(0, 3.0), still_open(0, 9.0), still_open(1, 3.0), scored(1), scored(2)
+    ages = [[loss.age_s for loss in one.lost] for one in resumed(rows, [scored(0), scored(1)])]
+    assert ages == [[3], [3], []]
+
+
 def test_a_job_closes_if_its_only_suspect_draws_ran_at_an_earlier_close():
     rows = lost(0, {"cause": Cause.RETRIED, "suspect": 3}), *map(scored, range(8))
     result = conclude(sealed_of(replace(SPEC, shards=4), table(rows)), 3).job.result

@@ -51,6 +51,7 @@ def inherited(spec: Spec, old: Spec, draws: Draws, has_score: Flags) -> Inherite
             stays &= ~((scores[:, column] < value_range[0]) | (scores[:, column] > value_range[1]))
     is_kept = np.zeros(len(rows), bool)
     is_kept[counted[stays & ~are_left_out[counted]]] = is_kept[lost.place] = True
+    is_kept &= ~_follow_open(rows)
 
     rows["cause"][lost.place], rows["cut_short"][lost.place] = lost.cause, lost.cut_short
     rows["seconds"][lost.place] = lost.age_s
@@ -65,6 +66,16 @@ def inherited(spec: Spec, old: Spec, draws: Draws, has_score: Flags) -> Inherite
     kept = _without_versions(_without_traces(only(replace(draws, rows=rows.tobytes()), is_kept)))
     is_complete[kept.array["rollout"][kept.array["stage"] == int(Stage.SCORED)]] = True
     return Inherited(kept, is_complete)
+
+
+def _follow_open(rows: DrawRows) -> Flags:
+    """A copy behind an open draw is dropped if it has scored. To keep the rest would favour slow ones."""
+    is_open: Flags = rows["stage"] == int(Stage.GRANTED)
+    if not is_open.any():
+        return is_open
+    before, is_first = is_open.cumsum() - is_open, np.append(True, np.diff(rows["rollout"]) != 0)
+    found: Flags = before > np.maximum.accumulate(before * is_first)
+    return found
 
 
 def _are_run_by(draws: Draws, names: set[str]) -> Flags:
