@@ -44,7 +44,7 @@ Seconds at p99, and at worst. The last row was counted with a line of logging in
 - Four suspects among 1,710 workers raise the fleet's alarm, which held 125 ended jobs for up to 36 s. All false scores together made 0.003 standard errors. A floor of 1% of the fleet would end that, but would weaken the alarm in large fleets, and was not measured.
 - At scale 0.35 the leader's reducer rose from 0.6 to 0.97 of a core while the rate was steady, and still took 0.44 at 770 draws a second. It was not profiled.
 - After a takeover, the time at which draws are overdue still comes from the sample.
-- `stragglers --shard-s 8` had a stretch of 1.19.
+- `stragglers --shard-s 8` had a stretch of 1.19 with seed 11, and 0.99 with seed 12 and a starved load. The cause is not known.
 - A `seeded` job's lists are not timed whole, which matters only if its draws turn out to differ.
 
 ## Do jobs with stand-ins lean?
