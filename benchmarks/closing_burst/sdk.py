@@ -1,5 +1,6 @@
 """Jobs whose rollouts a team reports. Each has its length and a uri, and one in fifty was preempted once."""
 
+import asyncio
 from operator import methodcaller
 
 import numpy as np
@@ -36,10 +37,15 @@ def reports(job_id, scores, shards, is_whole):
 
 def work(urls, token, ids, shards, is_whole, workers):
     """These workers report their shares of all but the last shard."""
+
+    async def send():  # in a child process, a plain reporter would wait for each report
+        async with clippool.AsyncClient(urls, token) as client:
+            for worker in workers:
+                async with client.reporter(f"w{worker}", spool=False) as reporter:
+                    for job_id, own in zip(ids, scores, strict=True):
+                        for call in reports(job_id, own, range(worker, shards - 1, workers.stop), is_whole):
+                            call(reporter)
+                        await reporter.flush()
+
     scores = scores_of(len(ids), shards)
-    with clippool.Client(urls, token) as client:
-        for worker in workers:
-            with client.reporter(f"w{worker}", spool=False) as reporter:
-                for job_id, own in zip(ids, scores, strict=True):
-                    for call in reports(job_id, own, list(range(worker, shards - 1, workers.stop)), is_whole):
-                        call(reporter)
+    asyncio.run(send())
