@@ -12,12 +12,12 @@ In ms of CPU for one job over three replicas, sampled at 1 kHz. Any worker ran e
 
 | Step | Before | With the seal by reference |
 |---|---|---|
-| Copying the rows out, with their `uri`s, on each replica that votes | 11.6 | 1.5, on one, with no `uri`s |
+| Copying the rows out, with their `uri`s, on each replica that votes | 10.6 | 1.5, on one, with no `uri`s |
 | The digest | 2.3 | 0.1 |
 | Finding the complete rollouts, on each replica | 4.0 | 0.7 |
 | The fold | 2.9 | 2.6 |
-| The estimator | 19.2 | 19.9 |
-| Votes, the log, answers and upkeep | 11.8 | 12.0 |
+| The estimator | 19.1 | 19.9 |
+| Votes, the log, answers, upkeep and the sampling | 12.9 | 12.0 |
 | **All** | **51.8** | **36.8** |
 
 **The limit** is about 1.4 ms a job, or 23 ms for the burst. That is 0.2 to read 2 MB of rows once, 0.2 for six syncs and twelve messages, and a supposed 15 ns for each rollout and 200 ns for each shard.
@@ -55,4 +55,4 @@ A job with a goal found its complete shards at every write, at 0.35 ms for 40,00
 ## What is left
 
 - `job.reports()`, `verify` and the JSON pages still make an object for each shard. An export of a team's pending lists or unexplained reruns does too, 8,000 rollouts at a time.
-- Archiving takes each replica 5 to 9 ms a job after the burst, and a tally folds its job again.
+- Archiving takes each replica about 9 ms a job after the burst, and a tally folds its job again.
