@@ -30,6 +30,7 @@ MUCH_NARROWER = 0.6  # of the width that today's estimator gives
 _HISTORY = {
     "failures",
     "failed_shards",
+    "errors",
     "closed_by",
     "closed_at",
     "redone",

@@ -1,4 +1,4 @@
-"""The verbs that look without changing anything: peek, wanted, explain and jobs."""
+"""The verbs that look without changing anything: peek, wanted, explain, logs and jobs."""
 
 import json
 import re
@@ -16,11 +16,15 @@ from clippool.model.errors import Forbidden
 from clippool.model.job import JobPage
 from clippool.model.report import CountedReport, Measure
 from clippool.model.rollouts import CountedRollout
+from clippool.model.traces import FailedDraw
 from clippool.model.views import Peek, Provisional, duration
+
+ShardOrTask = Annotated[str, typer.Argument(metavar="SHARD", help="The shard's id, or its task's name.")]
+ByName = Annotated[bool, typer.Option("--name", help="SHARD is a name, though it is a number.")]
 
 
 def register(app: typer.Typer) -> None:
-    for verb in (peek, wanted, explain, jobs):
+    for verb in (peek, wanted, explain, logs, jobs):
         app.command()(verb)
 
 
@@ -87,16 +91,14 @@ def wanted(
                 raise typer.Exit(EXIT_INCOMPLETE)
 
 
-def explain(
-    job_id: JobId,
-    shard: Annotated[str, typer.Argument(metavar="SHARD", help="The shard's id, or its task's name.")],
-    by_name: Annotated[bool, typer.Option("--name", help="SHARD is a name, though it is a number.")] = False,
-    as_json: AsJson = False,
-) -> None:
+def _id_or_name(shard: str, by_name: bool) -> int | str:
+    return int(shard) if re.fullmatch(r"[0-9]{1,9}", shard) and not by_name else shard
+
+
+def explain(job_id: JobId, shard: ShardOrTask, by_name: ByName = False, as_json: AsJson = False) -> None:
     """Say what became of one shard, and show its rollouts."""
-    is_id = re.fullmatch(r"[0-9]{1,9}", shard) and not by_name
     with clippool.Client() as client:
-        explanation = client.job(job_id).explain(int(shard) if is_id else shard)
+        explanation = client.job(job_id).explain(_id_or_name(shard, by_name))
     if as_json:
         render.print_json(explanation)
         return
@@ -125,6 +127,44 @@ def explain(
         print()
         header = "ROLLOUT", "SCORES", "SECONDS", "WORKER", "NOTE", "URI"
         render.print_table(header, map(_rollout_row, explanation.rollouts))
+    if explanation.logs.draws:
+        print()
+        _print_failed(explanation.logs.draws)
+    if explanation.logs.draws and explanation.logs.next:
+        print(f"\nFor later rollouts: clippool logs {explanation.job} {explanation.shard}")
+
+
+def logs(job_id: JobId, shard: ShardOrTask, by_name: ByName = False, as_json: AsJson = False) -> None:
+    """Show each failed draw of one shard, with its link, its traceback and the end of its output."""
+    with clippool.Client() as client:
+        draws = client.job(job_id).logs(_id_or_name(shard, by_name))
+    if as_json:
+        render.print_json({"draws": draws})
+    elif draws:
+        _print_failed(draws)
+    else:
+        print("No draw of this shard has failed on `clippool worker`.")
+
+
+def _print_failed(draws: list[FailedDraw]) -> None:
+    """A user's lines are indented, so that none can pass for a heading."""
+    for last, one in zip([None, *draws], draws, strict=False):
+        how = f"{one.cause} after {one.seconds:,.1f} s{', with the declared score' * one.declared}"
+        title = f"rollout {one.rollout}, attempt {one.attempt} on {one.worker}: {how}"
+        is_repeat = one.traceback and last and last.traceback == one.traceback
+        parts = {
+            "error": one.error,
+            "uri": one.uri,
+            "traceback": "as above" if is_repeat else one.traceback,
+            "last output": one.output,
+        }
+        fields = [
+            ("" if at else name, line.expandtabs())
+            for name, text in parts.items()
+            for at, line in enumerate(text.split("\n") if text else [])
+        ]
+        print(end="\n" if last else "")
+        render.print_fields(title, fields)
 
 
 def _rollout_row(one: CountedRollout) -> tuple[object, ...]:

@@ -117,6 +117,29 @@ def _failure_fields(failures: list[Failure], failed_shards: int = 0) -> Fields:
     return [*fields, ("failed", f"and {more} more (--json lists them)")] if more else fields
 
 
+def _error_fields(state: Result | Progress) -> Fields:
+    if not (errors := state.errors):
+        return []
+    about = "about " * errors.estimated
+    fields = [("declared scores", errors.by_cause())] if errors.declared else []
+    fields.append(("failed draws", f"{about}{errors.draws:,}  (`clippool logs JOB SHARD` shows a shard's)"))
+    for one in errors.commonest[:MAX_SHOWN_FAILURES]:
+        where = f"first in shard {one.shard}{'; numbers and ids vary' * one.varies}"
+        fields.append(("error", f"{about}{count(one.draws, 'time')}: {one.error}  ({where})"))
+    return fields
+
+
+def warning_of_declared(state: Result | Progress) -> str | None:
+    if not (state.errors and (warning := state.errors.warning())):
+        return None
+    return f"{warning}. The commonest error: {state.errors.commonest[0].error}"
+
+
+def _warn_of_declared(state: Result | Progress) -> None:
+    if warning := warning_of_declared(state):
+        print(f"\nWarning: {printable(warning)}")
+
+
 def _estimate_fields(result: Result) -> Fields:
     if result.estimate is None:
         return [("estimate", "none")]
@@ -240,10 +263,12 @@ def print_result(
     if result.short:
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
     fields += _worker_fields(result) + _failure_fields(result.failures, result.failed_shards)
+    fields += _error_fields(result)
     if result.closed_by:
         why = "it was open in a restored backup" if result.interrupted else _CLOSED_BY[result.closed_by]
         fields.append(("closed", f"{result.closed_at}  ({why})"))
     print_fields(title, fields)
+    _warn_of_declared(result)
     _print_parts("GROUP", result.by_group)
     _print_parts("METRIC", result.metrics if len(result.metrics) > 1 else {})
     others = [(f"The interval of {name}", metric) for name, metric in list(result.metrics.items())[1:]]
@@ -272,7 +297,7 @@ def _progress_fields(job: Job, progress: Progress) -> Fields:
         fields.append(("partial", f"{shard_list(progress.partial)}  (some of their rollouts are in)"))
     if progress.short:
         fields.append(("short", f"{shard_list(progress.short)}  (`clippool redo` runs them again)"))
-    fields += _failure_fields(progress.failures)
+    fields += _failure_fields(progress.failures) + _error_fields(progress)
     if progress.workers is not None:
         start_one = f"none: start one with `clippool worker --task {job.spec.task}`"
         fields.append(("workers", f"{progress.workers:,}" if progress.workers else start_one))
@@ -303,5 +328,6 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
                 print("Shards that are short run again only if --without-shards names them.")
     elif job.progress:
         print_fields(title, _progress_fields(job, job.progress))
+        _warn_of_declared(job.progress)
     else:
         print(title)

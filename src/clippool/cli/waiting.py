@@ -5,7 +5,7 @@ import sys
 import time
 from typing import TYPE_CHECKING
 
-from clippool.cli.render import printable, say
+from clippool.cli.render import printable, say, warning_of_declared
 from clippool.model.errors import Unavailable
 from clippool.model.job import Job
 
@@ -36,7 +36,7 @@ def _look(handle: "JobHandle", wait_s: float, left_s: float) -> Job:
 
 def _wait_with_notes(handle: "JobHandle", until: float, once: bool = False) -> Job:
     """Wait, and print once whatever the job needs besides reports, so that a script never hangs silently."""
-    said, wait_s = None, 0
+    said, wait_s, has_warned = None, 0, False
     while True:
         left_s = max(until - time.monotonic(), 0)
         try:
@@ -53,6 +53,8 @@ def _wait_with_notes(handle: "JobHandle", until: float, once: bool = False) -> J
         if wait_s and job.progress.waiting_for not in (None, said):
             said = job.progress.waiting_for
             say(f"{job.id}: {said}")
+        if not has_warned and (has_warned := bool(warning := warning_of_declared(job.progress))):
+            say(f"{job.id}: so far, {warning}")
         wait_s = NOTE_EVERY_S
 
 
@@ -73,7 +75,7 @@ def _wait_with_bar(handle: "JobHandle", job: Job, until: float) -> Job:
                 break
             try:
                 job = _look(handle, REDRAW_S, left_s)
-                why = job.progress and job.progress.waiting_for
+                why = job.progress and (job.progress.waiting_for or warning_of_declared(job.progress))
                 bar.update(task, note=f"shards. {printable(why)}" if why else "shards")
             except Unavailable:
                 bar.update(task, note="shards (the cluster is not answering)")

@@ -9,6 +9,7 @@ from clippool.model.result import Failure as Failure
 from clippool.model.result import Result as Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
+from clippool.model.traces import Errors
 
 Status = Literal["running", "final", "incomplete", "cancelled"]
 
@@ -32,6 +33,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     ever_failed: ShardSet = msgspec.field(default_factory=ShardSet)  # also in a `from_job`, or before a redo
     partial: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, though they have single rollouts
     deadline_s: float | msgspec.UnsetType = msgspec.UNSET  # in place of the spec's, once it is lengthened
+    errors: Errors | msgspec.UnsetType = msgspec.UNSET  # as in a result
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -6,6 +6,7 @@ import msgspec
 
 from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
+from clippool.model.traces import Errors
 
 Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled", "stopped"]
 DoubtCause = Literal[
@@ -148,3 +149,4 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     # It may have lost draws that it does not list, and that its interval does not allow for.
     untracked_draws: bool | msgspec.UnsetType = msgspec.UNSET
     task_versions: list[str] | msgspec.UnsetType = msgspec.UNSET  # of the code that workers ran, from 0.16 on
+    errors: Errors | msgspec.UnsetType = msgspec.UNSET  # if any draw of `clippool worker` failed

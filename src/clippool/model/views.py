@@ -11,6 +11,7 @@ from clippool.model.report import CountedReport
 from clippool.model.result import Failure
 from clippool.model.rollouts import CountedRollout
 from clippool.model.shardset import ShardSet
+from clippool.model.traces import Logs
 
 Generation = Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)]
 WorkerName = Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)]
@@ -135,4 +136,5 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     failures: list[Failure] = []
     rollouts: list[CountedRollout] = []  # among its first 1,000
     running: list[RunningRollout] = []  # on `clippool worker`
+    logs: Logs = Logs()  # the first page of its failed draws
     text: str

@@ -12,6 +12,7 @@ from clippool.model.draws import Draws, Runner
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
 from clippool.model.provenance import Source
+from clippool.model.traces import Errors
 from clippool.protocol.placement.partitions import PartitionMap
 from clippool.protocol.placement.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register
@@ -368,6 +369,7 @@ class JobState(Message, tag=14):
     quiet_s: float | None = (
         None  # since its table last changed. An earlier release gives none, and ignores it
     )
+    errors: Errors | None = None  # with "progress"
 
 
 class Watch(Message, tag=15):

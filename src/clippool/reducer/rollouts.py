@@ -32,16 +32,18 @@ from clippool.model.rollouts import (
 from clippool.model.rows import Rows
 from clippool.model.spec import check_job_id, key_of
 from clippool.model.tokens import Caller, may_report, why_not_theirs
+from clippool.model.traces import Logs
 from clippool.protocol.ingest.validation import NO_SUCH_JOB
 from clippool.protocol.job.outcome import folded_at_close
 from clippool.protocol.reports import values
+from clippool.protocol.reports.failed_draws import logs_in
 from clippool.protocol.reports.fold import rows_of_shard
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.uris import tag_of
 from clippool.protocol.reports.values import Closed, Entry, Reports
 from clippool.reducer.ingest import Ingest
-from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, format_of, id_of, owner_of
+from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, Jobs, check_shard, format_of, id_of, owner_of
 from clippool.reducer.looking import failed_in, look_at_rollouts, reports_in
 from clippool.reducer.outcome_columns import packed_columns
 from clippool.reducer.ports import Ports
@@ -56,6 +58,7 @@ MIN_COLUMN_ROLLOUTS = 32  # fewer are quicker to pack one by one
 ROLLOUTS_AT_ONCE = 5_000  # that are packed by columns in one turn of the loop
 MAX_PACKERS = 30_000
 MAX_PAGE_DRAWS = 100_000  # lost ones, past which a page ends early
+MAX_INLINE_LOGS = 200  # rollouts, whose traces are read on the event loop
 PLANNED_FORMAT = 13  # an earlier release would take an empty pending list for a rollout's own
 KEEP_READ_S = 3.0  # for a closed job's next page
 
@@ -246,6 +249,24 @@ class Rollouts:
         if isinstance(found, Closed):
             reports, failed = await self._shared_read(found), found.failed
         return reports, failed, end
+
+    async def logs(self, job_id: str, shard: int, start: int = 0) -> Logs:
+        """A page of the shard's failed draws, from its row `start` on. The job may be open or closed."""
+        check_shard(spec := (found := await self._jobs.find(job_id)).spec, shard)
+        if not (spec.task or spec.from_job) or start >= (per_shard := Layout.of(spec).per_shard):
+            return Logs()
+        first = shard * per_shard + start
+        end = first + min(per_shard - start, limits.MAX_PAGE_ROLLOUTS)
+        if isinstance(found, Entry):
+            states, end = await look_at_rollouts(self._quorum, key_of(job_id), first, end, may_cut=True)
+            reports = await self._shared_read(states) if isinstance(states, Closed) else reports_in(states)
+        else:
+            reports = await self._shared_read(found)
+
+        def work() -> Logs:
+            return logs_in(spec, reports.draws.between(first, end), end - shard * per_shard)
+
+        return await self._offload(work) if end - first > MAX_INLINE_LOGS else work()
 
     async def reports_with(self, closed: Closed, shard: int) -> Reports:
         """As `Jobs.counted`, but it may have only this shard's."""

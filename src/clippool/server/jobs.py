@@ -3,7 +3,7 @@
 import hashlib
 import math
 import re
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ from clippool.analysis.packed import pack
 from clippool.model import limits
 from clippool.model.choosing import left_out
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Conflict, Invalid, Overloaded, Unavailable
+from clippool.model.errors import Conflict, Expired, Invalid, Overloaded, Unavailable
 from clippool.model.job import Job
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
@@ -190,10 +190,18 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         team = caller.team or (None if caller.reads_all else caller.name)
         return Response(to_json(await reading.doubted(request.params["id"], team)))
 
-    async def explain(request: Request) -> Response:
+    def shard_in(request: Request) -> int:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
             raise Invalid(f"shard must be a shard's id, not {shard[:40]!r}")
-        return await explained(request, int(shard))
+        return int(shard)
+
+    async def explain(request: Request) -> Response:
+        return await explained(request, shard_in(request))
+
+    async def logs(request: Request) -> Response:
+        shard, start = shard_in(request), int(request.number("start", 0, 0, limits.MAX_SINGLE_ROLLOUTS))
+        async with await turn_for(request):
+            return Response(to_json(await reducer.rollouts.logs(request.params["id"], shard, start)))
 
     async def explain_task(request: Request) -> Response:
         names = (await jobs.find(job_id := request.params["id"])).spec.shard_names or []
@@ -205,6 +213,8 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
     async def explained(request: Request, shard: int) -> Response:
         async with await turn_for(request):
             explanation = await reading.explain(request.params["id"], shard)
+            with suppress(Expired):
+                explanation = replace(explanation, logs=await reducer.rollouts.logs(explanation.job, shard))
             return Response(to_json(await rollout_reads.with_rollouts(reducer, explanation)))
 
     async def page(request: Request) -> Response:
@@ -233,6 +243,9 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/doubted", ("read", "submit"), doubted),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs/{id}/shards", ("read", "submit"), explain_task, bulky=True, query=("name",)),
+        Route(
+            "GET", "/v1/jobs/{id}/shards/{shard}/logs", ("read", "submit"), logs, bulky=True, query=("start",)
+        ),
         *rollout_reads.routes(reducer, reading),
         Route(
             "GET",

@@ -26,6 +26,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.sharing import Shared
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
+from clippool.model.traces import Logs
 from clippool.model.views import (
     Close,
     DoubtedWorkers,
@@ -90,6 +91,12 @@ OPERATIONS = {
     ),
     "GET /v1/jobs/{id}/shards/{shard}": Operation(
         "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB
+    ),
+    "GET /v1/jobs/{id}/shards/{shard}/logs": Operation(
+        "getLogs",
+        "Read a page of a shard's failed draws, with their tracebacks and output",
+        {200: Logs},
+        errors=_NO_JOB | {410: "The rollouts have expired"},
     ),
     "GET /v1/jobs/{id}/shards": Operation(
         "explainTask", "Say what became of the shard with this name", {200: Explanation}, errors=_NO_JOB

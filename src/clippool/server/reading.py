@@ -292,6 +292,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
             )
     count, failed = len(ended), failed_before(entry, note) or entry.failed
     shares = [count / spec.shards - share for share in lost]
+    errors = [one.errors for one in states if one.errors]
     done = counted if spec.task else ended  # a task's shard with no score at all has failed
     progress = Progress(
         coverage=len(counted) / spec.shards,
@@ -308,6 +309,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
         void=void,
         partial=begun,
         deadline_s=note.deadline_s or UNSET,
+        errors=max(errors, key=lambda one: (one.draws, one.scores)) if errors else UNSET,
         ever_failed=ShardSet.of_sorted(have_failed(failed, spec.shards).nonzero()[0])
         if failed
         else ShardSet(),

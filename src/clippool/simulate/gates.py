@@ -38,6 +38,7 @@ HISTORY = (
     "closed_at",
     "failures",
     "failed_shards",
+    "errors",
     "redone",
     "task_code",
     "task_versions",

@@ -76,6 +76,7 @@ from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
 from clippool.model.rollouts import Layout
 from clippool.model.sharing import Shared
+from clippool.model.traces import FailedDraw, Logs
 from clippool.model.views import Close, Explanation, Peek, Redo, Wanted, WantedRollouts
 from clippool.wire.rollouts import COLUMN_ROLLOUTS, PAGES_AT_ONCE, RolloutColumns
 from clippool.wire.stream import Answer, Call, Ping
@@ -614,6 +615,17 @@ class AsyncJobHandle:
             f"?{urlencode({'name': plain(shard)})}" if isinstance(shard, str) else f"/{as_id('shard', shard)}"
         )
         return from_json(await self._after_children("GET", f"/shards{which}"), Explanation)
+
+    async def logs(self, shard: int | str) -> list[FailedDraw]:
+        """A shard's failed draws, with their links, tracebacks and output. Text is its task's name."""
+        shard = (await self.explain(shard)).shard if isinstance(shard, str) else as_id("shard", shard)
+        found, page = list[FailedDraw](), Logs(next=0)
+        while page.next is not None:
+            page = from_json(
+                await self._after_children("GET", f"/shards/{shard}/logs?start={page.next}"), Logs
+            )
+            found += page.draws
+        return found
 
     async def share(self, *teams: str) -> list[str]:
         """Let these teams read the job, open or closed. "*" is every team. Returns all that now may."""

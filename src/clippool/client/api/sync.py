@@ -168,6 +168,7 @@ class JobHandle:
     peek = _on_job(AsyncJobHandle.peek)
     wanted_rollouts = _on_job(AsyncJobHandle.wanted_rollouts)
     explain = _on_job(AsyncJobHandle.explain)
+    logs = _on_job(AsyncJobHandle.logs)
     cancel = _on_job(AsyncJobHandle.cancel)
     rollouts = _on_job(AsyncJobHandle.rollouts)
     reports = _on_job(AsyncJobHandle.reports)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from clippool.model.note import Note
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
-from clippool.protocol.job.drawn_notes import with_failures_so_far
+from clippool.protocol.job.drawn_notes import errors_so_far, with_failures_so_far
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.older_losses import copy_of_losses
 from clippool.protocol.job.verdicts import voiding_note
@@ -360,6 +360,8 @@ class Replica:
                 state.note = job.note(look.shard)
                 if table.draws.has_leader and not look.rollouts:
                     state.note = with_failures_so_far(state.note, table.draws, table.layout, look.shard)
+                if look.shard is None and not look.rollouts:
+                    state.errors = errors_so_far(table.draws, table.layout)
                 state.job_error = job.job_errors.describe()
             if look.rollouts:
                 first, end = look.rollouts

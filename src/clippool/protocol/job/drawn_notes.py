@@ -12,12 +12,14 @@ from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
 from clippool.model.rollouts import Layout
 from clippool.model.spans import Ints
+from clippool.model.traces import Errors
 from clippool.protocol.job.notes import Notes
 from clippool.protocol.reports.drawn import texts_of
 from clippool.protocol.reports.draws.table import DrawTable
+from clippool.protocol.reports.failed_draws import FAULTS, errors_in
 
 MAX_SHOWN_FAILURES = 1_000  # while a job runs, since each read finds them anew
-_OWN_FAULTS = Cause.ERROR, Cause.CRASHED, Cause.TIMEOUT
+MAX_SAMPLED_ROLLOUTS = 2_000  # likewise, of those whose errors are counted
 
 
 def _are_own(rows: DrawRows) -> NDArray[np.bool_]:
@@ -64,6 +66,19 @@ def with_failures_so_far(note: Note, table: DrawTable, layout: Layout, shard: in
     return replace(note, failures=[*note.failures, *failures_in(failed, layout.per_shard, every_shard)])
 
 
+def errors_so_far(table: DrawTable, layout: Layout) -> Errors | None:
+    if not (count := len(numbers := table.with_causes(FAULTS))):
+        return None
+    if count > MAX_SAMPLED_ROLLOUTS:
+        numbers = np.sort(np.random.default_rng(0).choice(numbers, MAX_SAMPLED_ROLLOUTS, replace=False))
+
+    def scores() -> int:
+        is_complete, _, short_scores, _ = table.completion()
+        return int(np.count_nonzero(is_complete) - np.isnan(short_scores).all(axis=1).sum())
+
+    return errors_in(table.shown(numbers), layout.per_shard, scores, count / len(numbers))
+
+
 def cut_off_rollouts(draws: Draws) -> NDArray[np.uint32]:
     """Those that were given up with the rest of their shards, since a shard function cannot skip one."""
     keys = [key for key, one in draws.runners.items() if one.runs_shards]
@@ -77,7 +92,7 @@ def _failed_places(draws: Draws, per_shard: int, are_lacking: NDArray[np.bool_])
     rows = draws.array
     # A DENIED one was the next of a shard function that failed in its set-up, or in a replay.
     has_no_score = (rows["stage"] == int(Stage.LOST)) | (rows["stage"] == int(Stage.DENIED))
-    at: Ints = (has_no_score & np.isin(rows["cause"], _OWN_FAULTS)).nonzero()[0]
+    at: Ints = (has_no_score & np.isin(rows["cause"], FAULTS)).nonzero()[0]
     at = at[are_lacking[rows["rollout"][at] // per_shard] & (rows["epoch"][at] > 0)]
     if not len(at):
         return np.zeros(0, np.intp)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from clippool.model.censoring import Redos
 from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
+from clippool.model.draws import Draws
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.note import Note
 from clippool.model.older_causes import with_older_causes
@@ -21,6 +22,7 @@ from clippool.model.result import MetricResult, Redone
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
+from clippool.model.traces import Errors
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job.drawn_notes import cut_off_rollouts, failures_in, has_own_draws, with_draws
 from clippool.protocol.job.failures import untimed
@@ -30,6 +32,7 @@ from clippool.protocol.job.redo_history import history_of
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.drawn import STILL_RUNNING
 from clippool.protocol.reports.draws.sent import has_sent
+from clippool.protocol.reports.failed_draws import errors_in
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
@@ -161,6 +164,13 @@ def _failed_shards(sealed: Sealed, in_draws: list[int]) -> int:
     return int(has_failed.sum())
 
 
+def _errors(spec: Spec, draws: Draws, reports: Reports) -> Errors | None:
+    def scores() -> int:
+        return int(reports.array["values"][:, headline_column(spec), 2].sum())
+
+    return errors_in(draws, Layout.of(spec).per_shard, scores) if spec.task or spec.from_job else None
+
+
 def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, stored = sealed.entry, sealed.note, sealed.reports.for_folding()
     folds = Folds(entry.spec, stored)
@@ -175,6 +185,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
             note = replace(
                 note, rollouts_run={**note.rollouts_run, -1: further_runs(entry.spec, stored.draws)}
             )
+    errors = _errors(entry.spec, stored.draws, reports)
     has_history = entry.spec.task and sealed.redos and (stored.rows or has_sent(stored.draws))
     sealed = sealed._replace(reports=reports, note=note)
     del stored  # so that pooling can use its memory
@@ -203,6 +214,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         task_versions=sorted(note.task_code) if has_versions else msgspec.UNSET,
         convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
         unvouched_workers=note.unvouched_workers,
+        errors=errors or msgspec.UNSET,
         rollouts_run=_rollouts_run(sealed),
         untracked_draws=entry.stored.format < PROVENANCE_FORMAT or entry.untracked_draws or msgspec.UNSET,
     )

@@ -9,6 +9,7 @@ import { funnelPlots } from "./funnel.js";
 import { intervalPlot } from "./plots.js";
 import { shardsPart } from "./shards.js";
 import { stopCard } from "./stop.js";
+import { declaredNotice } from "./traces.js";
 
 const FIRST_REPORTS = 20;
 const FIRST_WORKERS = 30;
@@ -186,7 +187,7 @@ export function jobPage(id) {
       : own
         ? funnelPlots(view, own, flags, figures, job.spec)
         : reportsNote();
-    const [shards, failures] = shardCards(view, job);
+    const [shards, ...failures] = shardCards(view, job);
     const workers = workersCard(view, job, { barred: barredIn(fleet, id, reports), isKnown: fleet.isKnown });
     const side = [hasFigures && card("Estimate and plain mean", intervalPlot(figures)), workers, shards];
     return [
@@ -211,6 +212,7 @@ export function jobPage(id) {
     const top = [
       heading(job),
       job.status === "final" && barredCard(fleet, [id], reports),
+      declaredNotice(job),
       waitingCard(job, peek),
       job.progress && lookNote(seen),
       stopCard(job),

@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { badge, card, count, html, idsIn, inParts, listRanges, quiet, shardLabel, sizeOf } from "./dom.js";
 import { MAX_ROWS, duration, short, table, uriLink, whole } from "./dom.js";
 import { coverageStrip } from "./plots.js";
+import { errorsCard, logsCard } from "./traces.js";
 
 const FIRST_RANGES = 60;
 const FIRST_NAMES = 12;
@@ -57,11 +58,23 @@ function rolloutsCard(view, spec, { shard, rollouts = [], running = [] }) {
 // While the job runs, the page asks again at each refresh about the shard that the reader last named.
 export function shardsPart(id) {
   let [asked, answer, explained] = [[], "", []];
+  let starts = {}; // by shard: where its page of failed draws starts
+
+  async function explain(shard) {
+    const path = `jobs/${id}/shards/${shard}`;
+    const [found, start] = [await get(path), starts[Number(shard)]];
+    return start ? { ...found, start, logs: await get(`${path}/logs?start=${start}`) } : found;
+  }
+
+  async function show(view, shards, pages = {}) {
+    [asked, starts] = [shards, pages];
+    await refreshAnswer();
+    view.redraw();
+  }
 
   async function refreshAnswer() {
     const shards = asked;
-    const explain = (shard) => get(`jobs/${id}/shards/${shard}`).catch(({ message }) => ({ shard, text: message }));
-    const found = await Promise.all(shards.map(explain));
+    const found = await Promise.all(shards.map((shard) => explain(shard).catch(({ message }) => ({ shard, text: message }))));
     if (shards !== asked) return;
     explained = found;
     if (found.length) answer = found.map(({ text }) => text).join("\n");
@@ -74,10 +87,9 @@ export function shardsPart(id) {
       const named = shard_names?.indexOf(typed) ?? -1;
       // A number may be one shard's name and another's id.
       const isId = /^\d+$/.test(typed) && (named < 0 || (Number(typed) < shards && Number(typed) !== named));
-      asked = [...(named < 0 ? [] : [named]), ...(isId ? [typed] : [])];
-      answer = asked.length ? "" : `No shard has the id or name ${typed}.`;
-      await refreshAnswer();
-      view.redraw();
+      const found = [...(named < 0 ? [] : [named]), ...(isId ? [typed] : [])];
+      answer = found.length ? "" : `No shard has the id or name ${typed}.`;
+      await show(view, found);
     }
     const placeholder = shard_names ? "Id or name" : "Shard";
     const inputmode = shard_names ? "text" : "numeric";
@@ -89,7 +101,7 @@ export function shardsPart(id) {
   }
 
   function shardCards(view, { spec, result, progress }) {
-    const { missing, short = [], skipped = [], unused = [], unscored, failures } = result ?? progress;
+    const { missing, short = [], skipped = [], unused = [], unscored, failures, errors, partial = [] } = result ?? progress;
     const past = [...skipped, ...unused];
     const note = `Past the stop, ${whole(sizeOf(skipped))} were skipped and ${whole(sizeOf(unused))} are unused.`;
     const shards = card(
@@ -97,8 +109,8 @@ export function shardsPart(id) {
       coverageStrip(missing, short, spec.shards, result ? "missing" : "awaited", past),
       past.length && quiet(note),
       listing(view, spec, "missing", missing, result ? "missing" : "") ||
-        quiet(past.length ? "Every shard before the stop has reported." : "Every shard has reported."),
-      listing(view, spec, "with some of their rollouts", progress?.partial ?? []),
+        quiet(`Every shard ${past.length ? "before the stop " : ""}has reported${short.length || partial.length ? ", but some lack scores" : ""}.`),
+      listing(view, spec, "with some of their rollouts", partial),
       listing(view, spec, "short of scores", short, "short"),
       listing(view, spec, "void since a redo", progress?.void ?? []),
       progress?.generation && quiet(`Generation ${progress.generation}: reports of redone shards must carry it.`),
@@ -108,7 +120,13 @@ export function shardsPart(id) {
       ),
       askForm(view, spec),
     );
-    return [shards, ...explained.map((one) => rolloutsCard(view, spec, one)), failuresCard(view, spec, failures)];
+    const turnTo = (shard) => (start) => show(view, [...asked], { ...starts, [shard]: start });
+    return [
+      shards,
+      errorsCard(spec, errors, (shard) => show(view, [shard])),
+      explained.map((one) => [rolloutsCard(view, spec, one), logsCard(spec, one, turnTo(one.shard))]),
+      failuresCard(view, spec, failures),
+    ];
   }
   return { shardCards, refreshAnswer };
 }

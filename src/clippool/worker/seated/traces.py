@@ -1,9 +1,9 @@
 """What a failed draw keeps: its error on one line, its traceback, and the end of its output."""
 
+from clippool.model.traces import OUTPUT_HEADING
 from clippool.wire.fleet import MAX_TRACE_BYTES
 
 OUTPUT_BYTES = 2048
-OUTPUT_HEADING = "End of its output:"
 _ERROR_BYTES = 2048
 _CUT = "\n[...]\n"
 _CRASH = "Fatal Python error"  # how `faulthandler` begins

@@ -73,7 +73,7 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    Py_ssize_t rollouts, metrics, count, sent, open, changes, ends;
+    Py_ssize_t rollouts, metrics, count, sent, open, changes, ends, caused;
     unsigned long long checksum;
     unsigned int top_epoch;
     uint8_t *marks; /* by rollout. This and the next three come with the first row */
@@ -262,7 +262,7 @@ static void store(Rows *self, Cell *cell, const Row *row, const char *scores, co
                    row->uri_bytes, row->trace_bytes, row->stage,   row->cut_short,  row->cause, row->suspect};
     memmove(cell->scores, scores, score_bytes(self));
     self->sums[block] += hash - old_hash, self->checksum += hash - old_hash;
-    self->changes++, self->ends += row->stage != GRANTED;
+    self->changes++, self->ends += row->stage != GRANTED, self->caused += row->cause > 0;
 }
 
 static void merge(Rows *self, Row row, const char *scores, const char *text) {
@@ -845,6 +845,20 @@ static PyObject *run_by(Rows *self, PyObject *arguments) {
     return found;
 }
 
+static PyObject *with_causes(Rows *self, PyObject *arguments) {
+    unsigned long long causes;
+    if (!PyArg_ParseTuple(arguments, "K", &causes))
+        return NULL;
+    PyObject *found = PyBytes_FromStringAndSize(NULL, self->count && self->caused ? self->rollouts : 0);
+    for (Py_ssize_t rollout = 0; found && rollout < PyBytes_GET_SIZE(found); rollout++) {
+        int marks = self->marks[rollout], has = marks & STAGE && causes >> first_of(self, rollout)->cause & 1;
+        for (uint32_t at = marks & HAS_LATER ? self->latest[rollout] : 0; at; at = link_at(self, at)->next)
+            has |= causes >> ((const Cell *)(link_at(self, at) + 1))->cause & 1;
+        PyBytes_AS_STRING(found)[rollout] = has;
+    }
+    return found;
+}
+
 static PyObject *get_sent_marks(Rows *self, PyObject *none) {
     return PyBytes_FromStringAndSize(self->sent ? (char *)self->sent_marks : "", self->sent ? self->rollouts : 0);
 }
@@ -899,6 +913,7 @@ static PyTypeObject RowsType = {
                                   {"marks", (PyCFunction)get_marks, METH_NOARGS},
                                   {"sent_marks", (PyCFunction)get_sent_marks, METH_NOARGS},
                                   {"forget_sent", (PyCFunction)forget_sent, METH_VARARGS},
+                                  {"with_causes", (PyCFunction)with_causes, METH_VARARGS},
                                   {"sums", (PyCFunction)get_sums, METH_NOARGS},
                                   {"sizes", (PyCFunction)get_sizes, METH_NOARGS},
                                   {"clear", (PyCFunction)clear, METH_NOARGS},

@@ -45,6 +45,9 @@ class Rows:
     def run_by(self, runners: bytes, /) -> bytes:
         """A bool for each rollout: whether any row of it is of these runners, which are ascending uint64."""
 
+    def with_causes(self, causes: int, /) -> bytes:
+        """A bool for each rollout: whether a leader's row has a cause whose bit is set. Empty if none can."""
+
     def frozen(self) -> Rows:
         """The table as it is now, with no ages. They share their memory until a row of this one changes."""
 

@@ -298,6 +298,10 @@ class DrawTable:
         """By rollout: whether one of these workers has a row in it."""
         return np.frombuffer(self._rows.run_by(self._runners.keys_of(workers).tobytes()), bool)
 
+    def with_causes(self, causes: Iterable[Cause]) -> Numbers:
+        """The rollouts in which a leader's row has one of these causes."""
+        return np.frombuffer(self._rows.with_causes(sum(1 << one for one in causes)), bool).nonzero()[0]
+
     def touched_by(self, redos: Sequence[RedoDecision | RedoRequest], workers: Iterable[str]) -> Flags:
         """By rollout: whether it is in a shard that these name, or has a row of these workers."""
         are_named = np.zeros(self._layout.shards, bool)
