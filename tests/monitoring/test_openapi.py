@@ -111,6 +111,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("GET /v1/jobs/{id}/wanted", 200)
     call("GET /v1/jobs/{id}/doubted", 200)
     call("GET /v1/jobs/{id}/shards/{shard}", 200)
+    call("GET /v1/jobs/{id}/shards/{shard}/logs", 200)
     call("POST /v1/jobs/{id}/redo", 200, {"shards": [[2, 4, 2]]})
     call("POST /v1/jobs/{id}/close", 202)
     call("GET /v1/jobs/{id}", 200, query="?wait=30")
