@@ -43,7 +43,7 @@ COMPUTING = {
 ON_A_CLUSTER = {
     "access.py": "1 0.01",
     "burst_with_a_kill.py": "--pairs 1 --jobs 2 --reducers 1",
-    "closing_burst": "sdk dealt million --jobs 1 --reducers 1 --workers 2 --large 99 --settle-s 0.1",
+    "closing_burst": "sdk million --jobs 1 --reducers 1 --workers 2 --large 99 --settle-s 0.1",
     "continuous_backup.py": "cost 2 --shards 20 --seconds 1 --open-s 0.1 --runs 1 --only with",
     "exceptions.py": "2000",
     "inspect_cost.py": "1 2 1",
