@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.cell.agents import Agents
 from tests.cell.fleet import Run, error
 from tests.cell.scripts import HANG_S, POLICIES, Script, result_of, unscored
 from tests.cell.test_stalls import coin
@@ -150,3 +151,10 @@ def test_a_fleet_that_is_quick_throughout_is_not():
     world = Script([1] * 5, lambda worker, _: 0.002 * (1 + worker))
     job = world.submit()
     assert world.end() and not unvouched(job)
+
+
+def test_instant_generators_are_named_beside_one_whose_brief_rollouts_make_long_shards():
+    world = Agents([1] * 3, "generator", lambda worker, *_: (0.0, 1e-5 if worker else 0.05), is_checked=False)
+    world.run(2)
+    world.finish(job := world.submit(100, 10))
+    assert job.notes.total([]).unvouched_workers == ["w1", "w2"]

@@ -148,9 +148,13 @@ def name_unvouched(state: State, are_due: Array) -> None:
     is_instant = np.maximum(lengths_s, workers.last_s) * _per_shard(state, slice(None)) < INSTANT_S
     is_named = is_instant & state.accounts.is_hasty.take(workers.account)
     if len(others) > 1:
-        has_slowed = (workers.last_s[others] > 3 * INSTANT_S) | (workers.scored[others] == 0)
-        slower_s = np.sort(lengths_s[others] * has_slowed)[-int(np.ceil(DISPUTED * len(others)))]
-        is_disputed = slower_s > np.maximum(TOO_FAST * (lengths_s + NOISE_S), 3 * INSTANT_S)
+        least_s = (
+            3 * INSTANT_S / jobs.per_shard[workers.last_job[others]]
+        )  # so that their shards are not brief
+        has_slowed = (workers.last_s[others] > least_s) | (workers.scored[others] == 0)
+        slower_s = np.sort(lengths_s[others] * (has_slowed & (lengths_s[others] > least_s)))
+        own_s = lengths_s + NOISE_S / _per_shard(state, slice(None))
+        is_disputed = slower_s[-int(np.ceil(DISPUTED * len(others)))] > TOO_FAST * own_s
         is_named |= is_disputed & (is_instant | (len(others) < MIN_WORKERS))
     named = where(is_named & goes_on | workers.has_passed)
     for job in where(are_due & (jobs.stage == ACTIVE) & ~jobs.is_over & bool(len(named))).tolist():
