@@ -511,3 +511,15 @@ def test_no_report_is_charged_to_a_worker_whose_draws_a_verdict_stopped():
     world.finish()
     folds = Folds(job.spec, Reports(draws=job.draws())).for_pooling(None)
     assert job.lost and set(map(folds.name_of, folds.rows["worker"].tolist())) == {"1", "2"}
+
+
+def test_under_the_policy_none_a_banned_workers_shard_waits_until_its_call_has_stopped():
+    world = fleet_of([4] * 3, lambda *_: (1, 1), "generator")
+    job, banned = world.submit(6, 8, redundancy="none"), world.workers[0]
+    world.run(4.5)
+    shards, since, banned.is_cut_off = {one.shard for one in banned._own}, len(world.starts), True
+    world.rule(("0", None), Verdict(worker="0", kind="banned", reason=""))
+    world.run(1)
+    assert shards and shards.isdisjoint(one.shard for one in world.starts[since:] if one.worker is not banned)
+    banned.is_cut_off = False
+    assert world.finish() < 15 and counted_workers(world, job) == {1, 2}

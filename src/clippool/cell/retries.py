@@ -15,6 +15,7 @@ import numpy as np
 
 from clippool.cell import ending
 from clippool.cell.columns import Array, where
+from clippool.cell.runs import shard_keys
 from clippool.cell.state import State
 from clippool.cell.strikes import STREAK
 from clippool.cell.tables import CLAIMED, ENDED, JOB_MARKS, NO_LIMIT, QUEUED
@@ -210,8 +211,10 @@ def _after_clean_up(state: State, rows: Array, now: float) -> Array:
     if not (is_alone := ~state.jobs.may_hedge[draws.job[rows]]).any():
         return rows
     stopped = where(draws.is_busy & ((draws.phase == ENDED) | (draws.phase == CLAIMED)))
+    calls = stopped[state.workers.runs_shards[draws.worker[stopped]]]  # each holds its whole shard
     own, others = (draws.job[each] << 32 | draws.rollout[each] for each in (rows, stopped))
-    must_wait = is_alone & np.isin(own, others)
+    shards, held = (shard_keys(state, draws.job[each], draws.rollout[each]) for each in (rows, calls))
+    must_wait = is_alone & (np.isin(own, others) | np.isin(shards, held))
     draws.at[rows[must_wait]] = now + PASS_S
     return rows[~must_wait]
 
