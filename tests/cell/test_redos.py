@@ -38,7 +38,8 @@ class Redoing(Agents):
         self.new_leader() if moves else self.load(job)
 
     def ban(self, worker):
-        self.verdicts[worker] = Verdict(worker=f"w{worker}", kind="banned", reason="")
+        verdict = Verdict(worker=f"w{worker}", kind="banned", reason="")
+        self.verdicts[verdict.worker, verdict.team] = verdict
         self.call("set_verdicts", self.verdicts.values())
         self.redo(workers=[worker], keeps_out=False)
 

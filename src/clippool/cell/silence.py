@@ -178,13 +178,15 @@ def _without_known_failures(state: State, rows: Array) -> Array:
 def _are_blamed(state: State, rows: Array, fate: Array) -> Array:
     """One draw of each job on each machine may have killed it, and keeps the full allowance.
 
-    That is as wide for any draw, so it goes to the youngest that began, whose age would have said least.
+    That is as wide for any draw, so it goes to the youngest that began, whose age would have said least. But
+    it would add nothing to a rollout that may have it already.
     """
     draws, machine, hosts = state.draws, state.draws.worker[rows], dict[str, int]()
     for worker in set(machine[fate == HOST].tolist()):
         machine[machine == worker] = hosts.setdefault(getattr(state.workers.info[worker], "zone", ""), worker)
     keys, ages_s = machine << 32 | draws.job[rows], draws.age[rows]
-    order = np.lexsort((np.where(ages_s > 0, ages_s, math.inf), keys))
+    may_have_it = (draws.deaths[rows] > 0) | (draws.failures[rows] > 0)
+    order = np.lexsort((ages_s, may_have_it, ~(ages_s > 0), keys))
     is_blamed = np.zeros(len(rows), bool)
     is_blamed[order] = are_first(keys[order])
     is_blamed &= fate != PREEMPTED
