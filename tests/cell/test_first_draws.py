@@ -106,6 +106,18 @@ def test_a_list_loses_all_of_its_rollouts_at_the_age_of_its_call():
     assert 13.9 < job.lost[0].seconds <= 15
 
 
+def test_a_rerun_never_takes_the_score_of_a_list_that_was_already_running():
+    def draw(worker, _shard, index, _number):
+        return (1.0, 10) if worker == 2 else (None, 1 + 5 * index)
+
+    world = fleet([1] * 2, "rollout", draw)
+    job = world.submit(1, 2, redundancy="none")
+    run_to(world, 0.5).join(2, "list")
+    for number, at in enumerate([1.5, 6.5]):
+        world.after(at, lambda number=number: world.kill(number, is_replaced=False))
+    assert world.finish() and job.scores() == {0: 1, 1: 1} and world.workers[2].virtual.replays == 2
+
+
 def test_a_generator_that_dies_lists_few_rollouts_of_a_long_shard_and_only_one_with_an_age():
     world = fleet([1] * 2, "generator", steady(0.5))
     job = world.submit(2, 200)

@@ -105,6 +105,9 @@ def _describe(state: State, rows: Array, job: Array, orders: Array) -> list[byte
     orders["job"], orders["rollout"], orders["draw"] = jobs.token.take(job), rollout, draws.draw.take(rows)
     orders["timeout_s"] = state.groups.timeout_s.take(state.group_rows(rows))
     orders["urgency"] = draws.urgency.take(rows)
+    if state.has_shard_workers:
+        leads = state.workers.runs_shards.take(draws.worker.take(rows)) & ~draws.is_follower.take(rows)
+        orders["urgency"][leads] |= fleet.LEADS
     if not state.names.capacity:
         return []
     shard, names = rollout // jobs.per_shard.take(job), np.full(len(rows), b"", object)

@@ -24,7 +24,8 @@ one slot. They are granted in the order of their rollouts: all at once to a list
 generator, which starts no rollout before its grant.
 
 - A grant joins the call that has an earlier rollout of its shard in its last seat. Any other grant begins a
-  call, which replays the rollouts before it.
+  call, which replays the rollouts before it. So does one that `LEADS`, if that call is a list from an earlier
+  answer: to join only lists that are still running would favour slow outcomes.
 - A call ends once its last seat is forgotten. So a run's next grant comes no later than that order.
 - A stop, or a failure, ends the whole call, and its draws that have not begun are denied.
 """
@@ -146,6 +147,7 @@ ORDER = Layout(  # all but a GRANT have only `seat` and `kind`
     kind="B",  # `Do`
     urgency="B",  # the most urgent waiting grant starts first, and then the earliest
 )
+LEADS = 0x80  # is added to the `urgency` of a shard function's grant, unless it follows another of its run
 BRIEF = Layout(job="Q", size="I")  # then a `Brief` of that size, as msgpack
 
 

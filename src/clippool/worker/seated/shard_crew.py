@@ -7,7 +7,7 @@ from random import Random
 from msgspec.structs import replace
 
 from clippool.model.preparing import Patience
-from clippool.wire.fleet import Brief, Happened
+from clippool.wire.fleet import LEADS, Brief, Happened
 from clippool.worker.seated.block import Block
 from clippool.worker.seated.crew import DOUBT_S, Crew
 from clippool.worker.seated.draw import Draw
@@ -60,7 +60,9 @@ class ShardCrew(Crew):
             return
         grant = draw.grant
         call = self._open.get(key := (grant.job, grant.rollout // draw.brief.per_shard))
-        if not call or grant.rollout <= call.tail.grant.rollout:
+        leads, grant.urgency = grant.urgency & LEADS, grant.urgency & ~LEADS
+        is_late = call and leads and habit.runs_together and call.joined_at < now
+        if not call or is_late or grant.rollout <= call.tail.grant.rollout:
             if call:
                 self._close(call, now)
             call = self._open[key] = ShardCall(draw, next(self._ids), habit, self._note_member)
