@@ -5,7 +5,7 @@ The scheduler of [5001](5001-the-table-of-draws-and-the-frame.md) dealt single r
 ## One unit of work
 
 The unit stays one draw in one seat, with its own row. The draws that one call serves are a *run* (`cell/runs.py`), which holds one slot. A list gets all of its grants at once, and a generator a window of them.
-The worker joins a grant to its open call of that shard, or else starts a call that replays up to it. No frame or order changed its layout. `proofs/runs.pml` has 152 states, and catches its 3 planted bugs.
+The worker joins a grant to its open call of that shard, or else starts a call that replays up to it. No frame or order changed its size. `proofs/runs.pml` has 152 states, and catches its 3 planted bugs.
 
 | Option | Why not |
 |---|---|
@@ -17,12 +17,12 @@ These were reasoned, and not built. The price of the choice is a seat and two sa
 
 | The leader's µs a rollout, at about 4,000 a second | Rollout function | Generator | List |
 |---|---|---|---|
-| 2,000 shards of 20 | R0 |
-| 4 of 10,000 | R1 |
-| 1,000,000 of 1 | R2 |
+| 2,000 shards of 20 | 16 to 26 | 23 to 40 | 15 to 30 |
+| 4 of 10,000 | 20 to 28 | 16 to 25 | 5 to 10 |
+| 1,000,000 of 1 | 17 to 20 | 17 to 24 | 17 to 24 |
 | Three real nodes' µs, at 1,540 a second | 318 | 304 | 290 |
 
-Those are from `python -m benchmarks.shard_functions`, on a shared machine.
+Those are from `python -m benchmarks.shard_functions`, three times on a busy machine. The odd shapes cost about what 2,000 of 20 does, or less.
 
 ## Jobs that have no row for each rollout
 
@@ -35,10 +35,11 @@ On three real nodes, 2,100 shards of 1,000 took a rollout function 70 s, 3 of 70
 
 ## What failed at first
 
-- **A slow worker's generator held up its job,** for 284 s where a calm fleet took 162 s. `lagging` now has another worker replay it and take its tail, and the job takes under 1.2 times as long.
+- **A slow worker's generator held up its job,** for 284 s where a calm fleet took 162 s. `lagging` now has another worker replay it and take its tail, which left a median of 1.14 times the calm time. A rollout that was granted ahead still could not move, so a run of long rollouts now gets none ahead until it has kept up. That gives 1.02 on 8 seeds, and 0.15 has 1.01.
 - **A call that hung between draws was never stopped,** since no draw was running. It now has the learnt limit.
 - **Spare seats were counted in draws,** so shards of one rollout kept a generator's slots idle. They are now counted in runs.
 - **Under `replicate`, the quickest worker took 95% of the first draws,** since the others ran only copies that were stopped. Nobody's scores could then check it. A worker whose copy is outrun gets the next first draw.
+- **A rerun could join a list that was already running,** which favours long lists. The seeded net found it in 2 of about 100 schedules. A grant now says if it `LEADS` a run.
 - **A replica took a short summary for a full one** if it was a later draw.
 
 ## What is left

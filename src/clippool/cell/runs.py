@@ -7,7 +7,7 @@ gets no more. When its members have ended, its lowest rollout is queued, and sta
 
 import numpy as np
 
-from clippool.cell import decks
+from clippool.cell import decks, pace
 from clippool.cell.columns import NO_ROWS, Array, are_first, before, distinct, totals, where
 from clippool.cell.state import State
 from clippool.cell.tables import NO_LIMIT, QUEUED, RESERVED
@@ -16,6 +16,7 @@ from clippool.model.spans import spans
 from clippool.wire.fleet import MAX_SEATS
 
 MAX_MEMBERS = MAX_SEATS // 2  # of one worker's runs
+LONG_S, LAGGING = 0.5, 3  # the second is in usual lengths
 
 
 def shard_keys(state: State, job: Array, rollout: Array) -> Array:
@@ -105,9 +106,14 @@ def targets(state: State, target: Array) -> Array:
 
 
 def _windows(state: State, own: Array) -> Array:
-    """How many members each may have. A generator's wait for grants is as short as another slot's."""
+    """How many members each may have. A generator's wait for grants is as short as another slot's.
+
+    But a granted rollout cannot move. So long ones are granted singly until their run is seen to keep up.
+    """
     runs, workers, worker = state.runs, state.workers, state.runs.worker.take(own)
     window = np.maximum(-(-workers.target.take(worker) // np.maximum(workers.slots.take(worker), 1)), 1)
+    if (usual_s := pace.mean_s(state) + pace.FIRST_MEAN_S / (state.ends + 1)) > LONG_S:
+        window[runs.spent_s.take(own) >= LAGGING * usual_s * runs.scores.take(own)] = 1
     is_whole = runs.is_whole.take(own) | state.jobs.is_granted_whole.take(runs.job.take(own))
     return np.where(workers.is_stepwise.take(worker) & ~is_whole, window, MAX_MEMBERS)
 
