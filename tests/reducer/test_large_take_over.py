@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.announcing import Announcer
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.consensus.replica import Replica
@@ -93,6 +93,6 @@ def test_a_new_scheduler_hears_of_large_specs_a_slice_at_a_time(monkeypatch):
         await until(lambda: sum(sizes) > 20 * values.SLICE_BYTES)
         assert max(sizes) < 2 * values.SLICE_BYTES
 
-    sizes, real = [], ScheduledJobs._on_announcement
-    monkeypatch.setattr(ScheduledJobs, "_on_announcement", on_announcement)
+    sizes, real = [], Announcer._on_announcement
+    monkeypatch.setattr(Announcer, "_on_announcement", on_announcement)
     run(scenario)

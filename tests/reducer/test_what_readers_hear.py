@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.port import SchedulingPort
 from clippool.model.fleet import Ruling, Verdict
 from clippool.model.tokens import Caller
 from clippool.server import jobs, reading
@@ -54,7 +54,7 @@ async def test_an_unowned_job_shows_a_teams_convicts_only_to_those_who_may_read_
 async def test_the_jobs_of_many_workers_with_verdicts_take_few_round_trips(world):
     async def time_for(count):
         began, workers = world.now, [f"w{at}" for at in range(count)]
-        found = await world.call(lambda one: ScheduledJobs(one).closed_jobs_counting(workers, 0), "n0/0")
+        found = await world.call(lambda one: SchedulingPort(one).closed_jobs_counting(workers, 0), "n0/0")
         assert list(found) == workers
         return world.now - began
 

@@ -10,7 +10,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from clippool.dispatch.cells import Cells
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.port import SchedulingPort
 from clippool.ledger.partitions import MAP_KEY, pack_map, unpack_map
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
@@ -165,9 +165,8 @@ class World:
     def serve(self, process):
         """Give a new reducer its scheduler. A kind of schedule may put another in its place."""
         reducer = process.reducer
-        scheduled = ScheduledJobs(reducer)
-        scheduling = reducer.cells = Cells(reducer, scheduled)
-        reducer.reading = JobReader(reducer, scheduled.fleet)  # in place of the routes
+        scheduling = reducer.cells = Cells(reducer, SchedulingPort(reducer))
+        reducer.reading = JobReader(reducer, scheduling.fleet)  # in place of the routes
         routes = worker_routes(scheduling, reducer, Access(reducer))
         self.routes[reducer] = {route.pattern: route.handler for route in routes}
 

@@ -16,11 +16,12 @@ from clippool.dispatch.lending import Keepers
 from clippool.dispatch.loans import Allowance, Demand
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.pieces import Pieces
-from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
+from clippool.dispatch.port import FleetView, SchedulingPort
 from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
 from clippool.model.backlog import Backlog
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec
+from clippool.protocol.reports.values import Entry
 from clippool.reducer.process import Reducer
 
 UPKEEP_S = 1.0
@@ -42,7 +43,7 @@ class _Question(msgspec.Struct, array_like=True):
 
 
 class Cells(Operators):
-    """Make it inside a running event loop. The port must send each job to its task's owner."""
+    """Make it inside a running event loop."""
 
     def __init__(self, reducer: Reducer, port: SchedulingPort) -> None:
         super().__init__(port, reducer.ports.random)
@@ -100,10 +101,10 @@ class Cells(Operators):
 
     # The port's `Listener`
 
-    def on_job(self, job: OpenJob) -> None:
-        if job.entry and job.spec.task and (leader := self._leader_of(job.spec.task)):
-            leader.jobs.on_open(job.entry, job.generation)
-            leader.jobs.on_loosened(job.id, job.versions, job.deadline_s)
+    def on_job(self, entry: Entry, generation: int, versions: frozenset[str], deadline_s: float) -> None:
+        if entry.spec.task and (leader := self._leader_of(entry.spec.task)):
+            leader.jobs.on_open(entry, generation)
+            leader.jobs.on_loosened(entry.id, versions, deadline_s)
 
     def on_closed(self, job: str) -> None:
         for leader in list(self.leaders.values()):

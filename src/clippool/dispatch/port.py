@@ -1,34 +1,29 @@
-"""All that scheduling needs of the reducers, and all that they need of it.
+"""What scheduling uses of its reducer. Any call that waits may raise `Unavailable`, and is safe to repeat."""
 
-Any call that waits may raise `Unavailable`, and is then safe to repeat. A call about a job that has closed
-raises `Conflict`, and one about a job that never was raises `NotFound`.
-"""
-
+import asyncio
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, Protocol
 
 import msgspec
 
+from clippool.dispatch.announcing import CONFIRM_EVERY_S, Announcer, JobListener
+from clippool.dispatch.leadership import Leadership
 from clippool.dispatch.places import Places
 from clippool.dispatch.verdicts import Verdicts
-from clippool.model.note import Note
-from clippool.model.spec import Spec
+from clippool.ledger.limits import read_limits
+from clippool.ledger.store import PAST_ALL, Txn
+from clippool.model import limits
+from clippool.model.errors import Unavailable
+from clippool.model.spec import Spec, key_of
 from clippool.model.views import RunningRollout
-from clippool.protocol.reports.values import Entry
-from clippool.record.doubts import Doubts
+from clippool.protocol.messages import Letters
+from clippool.protocol.reports.values import Search
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
+from clippool.reducer.jobs import owner_of
+from clippool.reducer.process import Reducer
 
-
-class OpenJob(msgspec.Struct, frozen=True):
-    id: str
-    spec: Spec
-    accepted_ms: int
-    owner: str | None = None
-    generation: int = 0
-    taken_over: int = 0  # reports, from an earlier job
-    doubted: tuple[str, ...] = ()  # the workers of those reports that were in doubt
-    deadline_s: float = 0  # if it was lengthened
-    versions: frozenset[str] = frozenset()  # of its task's code, that its team has allowed
-    entry: Entry | None = None  # which a cell loads it by
+STORE_PREFIX = "scheduling/"
+LISTINGS_AT_ONCE = 32
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -42,18 +37,7 @@ class FleetView(msgspec.Struct, frozen=True):
     waiting_for: str | None = None  # why its cell gives it no grants
 
 
-class Listener(Protocol):
-    """Scheduling's side."""
-
-    def on_job(self, job: OpenJob) -> None:
-        """An open job has a task, and this process may be its host. A repeat changes nothing.
-
-        Called once any `from_job` reports are in, again after a redo, and again when the job moves here.
-        Scheduling itself drops the jobs that move away.
-        """
-
-    def on_closed(self, job: str) -> None: ...
-
+class Listener(JobListener, Protocol):
     def on_moved(self) -> None:
         """The port's `places` have changed."""
 
@@ -63,54 +47,70 @@ class Listener(Protocol):
     async def on_ask(self, body: bytes) -> bytes:
         """Answer another reducer's `ask`. It may take a few seconds."""
 
-    async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
-        """Any reducer may call this, for a job with a task. It never raises."""
 
+class SchedulingPort:
+    def __init__(self, reducer: Reducer) -> None:
+        self.name, self._reducer, self._peers = reducer.name, reducer, reducer.peers
+        self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
+        self.deleted: Collection[int] = reducer.state.amendments.deleted  # jobs' keys
+        self._leadership = Leadership(reducer)
+        self._announcer = Announcer(reducer, self._leadership)
 
-class SchedulingPort(Protocol):
-    """The reducers' side."""
+    def listen(self, listener: Listener) -> None:
+        self._listener = listener
+        self._peers.handle_extension("scheduling", listener.on_ask)
+        self._peers.handle(Letters, lambda sender, letters, _: listener.on_letters(sender, letters.frame))
+        self._announcer.listen(listener)
+        self._reducer.tasks.every(FAILURE_TIMEOUT_S, self._tick, CONFIRM_EVERY_S)
 
-    name: str
-    verdicts: Verdicts
-    doubts: Doubts
-    places: Places
-    deleted: Collection[int]  # the keys of the deleted jobs
+    async def _tick(self) -> None:
+        before = self.places
+        self._leadership.review()
+        if self.places is not before:
+            self._announcer.on_moved(before)
+            self._listener.on_moved()
+        self._announcer.confirm()
 
-    def listen(self, listener: Listener) -> None: ...
+    @property
+    def places(self) -> Places:
+        return self._leadership.places
 
-    def now(self) -> float:
-        """Monotonic seconds."""
+    def live_reducers(self) -> Sequence[str]:
+        return self._leadership.live
 
-    def wall_s(self) -> float: ...
-
-    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        """Run it in the background. `Unavailable` just ends it, and any other error stops the process."""
-
-    def soon(self, work: Callable[[], None]) -> None:
-        """Run a slice of work, of a few milliseconds, once votes and closes have had their turn."""
-
-    def live_reducers(self) -> Sequence[str]: ...
+    def scheduler_of(self, task: str) -> str | None:
+        return self.places.owner_of(task)
 
     def note_forgotten(self) -> None:
         """Scheduling has dropped a job that was announced to it, and may need it again."""
+        self._announcer.begin_term()
+
+    def now(self) -> float:
+        """Monotonic seconds."""
+        return self._reducer.ports.clock.now()
+
+    def wall_s(self) -> float:
+        return self._reducer.ports.clock.wall_ns() / 1e9
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        """Run it in the background. `Unavailable` just ends it, and any other error stops the process."""
+        self._reducer.tasks.spawn(work)
+
+    def soon(self, work: Callable[[], None]) -> None:
+        """Run a slice of work, of a few milliseconds, once votes and closes have had their turn."""
+        self._reducer.ports.background.soon(work)
 
     def send(self, reducer: str, frame: bytes) -> None:
         """It may be lost."""
+        self._peers.tell(reducer, Letters(frame))
 
     async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
         """Call another reducer's `on_ask`. Raises `Unavailable` as soon as that reducer is taken for dead."""
+        return await self._peers.call_extension(reducer, "scheduling", body, timeout_s)
 
     async def spec_and_owner(self, job: str) -> tuple[Spec, str | None]:
         """Of a closed job too."""
-
-    async def note(self, job: str, note: Note) -> None:
-        """Returns once they are durable, so that any later result has them."""
-
-    async def redo(self, job: str, workers: Sequence[str], request: str, shards: Sequence[int] = ()) -> None:
-        """Void the reports of these workers and shards. A repeat of `request` changes nothing.
-
-        The job does not keep those workers out, since a verdict can be lifted.
-        """
+        return (found := await self._reducer.jobs.find_even_deleted(job)).spec, owner_of(found)
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
         """By worker: the final jobs with a task, accepted since then, that counted a report of that worker.
@@ -118,11 +118,32 @@ class SchedulingPort(Protocol):
         Newest first. The search may stop after a thousand jobs or so.
         """
 
+        async def jobs_of(worker: str) -> list[str]:
+            search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, worker=key_of(worker))
+            return [job.id for job in (await self._reducer.listing.page(search)).jobs]
+
+        found = dict[str, list[str]]()
+        for start in range(0, len(workers), LISTINGS_AT_ONCE):
+            some = workers[start : start + LISTINGS_AT_ONCE]
+            found |= zip(some, await asyncio.gather(*map(jobs_of, some)), strict=True)
+        return found
+
     async def limits(self, *, is_fresh: bool) -> dict[str, int | None]:
         """The size of each named limit, or None if it has been removed."""
+        return await read_limits(self._reducer.ports.store, is_fresh=is_fresh)
 
     async def stored(self, prefix: str) -> dict[str, bytes]:
         """The small durable store: each key that starts with the prefix, and its value. May be stale."""
+        start = (STORE_PREFIX + prefix).encode()
+        found = await self._reducer.ports.store.scan(start, start + PAST_ALL)
+        return {one.key[len(STORE_PREFIX) :].decode(): one.value for one in found}
 
     async def store(self, key: str, value: bytes | None) -> None:
         """None deletes the key. The last write wins."""
+        name = (STORE_PREFIX + key).encode()
+        store = self._reducer.ports.store
+        (was,) = await store.read([name])
+        puts, deletes = ({}, [name]) if value is None else ({name: value}, [])
+        (now,) = await store.commit(Txn({name: was.revision if was else 0}, puts, deletes))
+        if (now and now.value) != value:
+            raise Unavailable(f"{key} was changed meanwhile")

@@ -21,8 +21,8 @@ import uvloop
 
 from clippool import __version__
 from clippool.dispatch.cells import Cells
+from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.record import Record
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
@@ -122,16 +122,16 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, FleetPort]:
     router = Router(Auth(settings.tokens, secret=settings.secret))
-    scheduled, access = ScheduledJobs(reducer), Access(reducer)
-    scheduling = Cells(reducer, scheduled)
+    port, access = SchedulingPort(reducer), Access(reducer)
+    scheduling = Cells(reducer, port)
     router.add([*reports.routes(reducer), *rollouts.routes(reducer), *packed.routes(reducer)])
-    router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet, scheduling.backlog), access))
+    router.add(jobs.routes(reducer, JobReader(reducer, scheduling.fleet, scheduling.backlog), access))
     router.add(job_tokens.routes(reducer, settings.secret))
     router.add([*map(access.guard, amending.routes(reducer)), *quotas.routes(reducer)])
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
     fleet = FleetPort(scheduling.gate, router)
     router.add([*workers.routes(scheduling, reducer, access), *tunnels.routes(reducer, fleet)])
-    Record(reducer, scheduled.scheduler_of, router.auth.is_team)
+    Record(reducer, port.scheduler_of, router.auth.is_team)
     router.add(
         [
             *metrics.routes(reducer, (router.arriving, router.unread)),

@@ -4,30 +4,31 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 from clippool.cell.cell import Cell
-from clippool.dispatch import leader
+from clippool.dispatch import leader, port
 from clippool.dispatch.cells import Cells
-from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.leadership import Leadership
 from clippool.reducer import contained
 from clippool.server.reading import JobReader
 from tests.seeded.loop import Violation
 
 
-class Steerable(ScheduledJobs):
+class Steerable(Leadership):
     """A fault may tell it who leads, as a wrong view of its peers would."""
 
     def __init__(self, process):
         super().__init__(process.reducer)
-        self._world = process.world
+        self._world, self._name = process.world, process.reducer.name
 
     def _reached_by_most(self, heard):
-        believed = self._world.believed_leaders.get(self.name)
+        believed = self._world.believed_leaders.get(self._name)
         return [believed] if believed in heard else super()._reached_by_most(heard)
 
 
 def serve(process):
-    reducer, port = process.reducer, Steerable(process)
-    reducer.cells = Cells(reducer, port)
-    reducer.reading = JobReader(reducer, port.fleet)
+    reducer = process.reducer
+    with patch.object(port, "Leadership", lambda _: Steerable(process)):
+        reducer.cells = Cells(reducer, port.SchedulingPort(reducer))
+    reducer.reading = JobReader(reducer, reducer.cells.fleet)
 
 
 def leaders_of(world, task):
