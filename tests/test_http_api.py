@@ -65,8 +65,8 @@ def test_a_batch_spans_jobs_and_each_refusal_has_its_code(api):
     first, second, closed, ours = api.submit(), api.submit(), api.submit(), api.submit(task="m:f")
     api("POST", f"/v1/jobs/{closed}/cancel")
     reports = [report(job, 4) for job in (first, new_id(), closed, second, ours)]
-    receipt = api.post([*reports, report(ours, 5, ticket="00" * 16), "text", {"job": first}])
-    codes = {1: "unknown_job", 2: "closed", 4: "not_assigned", 5: "not_assigned", 6: "invalid", 7: "invalid"}
+    receipt = api.post([*reports, report(first, 5, unheard_of=1), "text", {"job": first}])
+    codes = {1: "unknown_job", 2: "closed", 4: "not_assigned", 5: "invalid", 6: "invalid", 7: "invalid"}
     assert (receipt["saved"], {one["index"]: one["code"] for one in receipt["refused"]}) == (2, codes)
     assert [api.read(job)["progress"]["counted"] for job in (first, second, ours)] == [[[4, 4]], [[4, 4]], []]
     assert api.post([]) == {"saved": 0, "refused": []}

@@ -55,13 +55,9 @@ def teams(cluster):
     return tokens | {"fleet": make_token(cluster, fleet, "--roles", "report"), "admin": cluster.token}
 
 
-def by_json(api, token, jobs, **fields):
-    body = {"reports": [report(job, 0, **fields) for job in jobs]}
+def by_json(api, token, jobs):
+    body = {"reports": [report(job, 0) for job in jobs]}
     return [(one["index"], one["code"]) for one in api("POST", "/v1/reports", body, token).json["refused"]]
-
-
-def by_json_with_a_ticket(api, token, jobs):
-    return by_json(api, token, jobs, ticket="any")
 
 
 def records_for(jobs):
@@ -82,7 +78,7 @@ def by_stream(api, token, jobs):
     return [(one.index, one.code) for one in saved.refused]
 
 
-@pytest.mark.parametrize("send", [by_json, by_json_with_a_ticket, by_packed_http, by_stream])
+@pytest.mark.parametrize("send", [by_json, by_packed_http, by_stream])
 def test_a_team_reports_only_to_its_own_jobs_and_those_with_no_owner(api, teams, send):
     reds, blues, nobodys = new_id(), new_id(), api.submit()
     api("PUT", f"/v1/jobs/{reds}", SPEC, token=teams["red"])

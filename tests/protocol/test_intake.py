@@ -62,7 +62,7 @@ def test_a_closed_job_confirms_a_counted_shard_and_keeps_a_late_one():
     ]
 
 
-def test_a_job_with_a_task_wants_a_ticket_open_or_closed():
+def test_a_job_with_a_task_refuses_a_teams_reports_open_or_closed():
     for cluster in Cluster.with_job(task="a:b"), closed_with_shard_0(task="a:b"):
         assert cluster.report([B], 1) == [Vote.NOT_ASSIGNED]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from unittest.mock import patch
 
 from clippool.model.cluster import Tuning
 from clippool.model.report import packed
@@ -45,6 +46,15 @@ async def report(world, job_id, shard, name="n1/0"):
     row = packed().pack(key_of(job_id), shard, 0, 0, 0, 0, 0.5, math.inf, 1)
     receipt = await world.call(lambda reducer: reducer.ingest.save("w", row, ()), name)
     return [one.code for one in receipt.refused]
+
+
+async def as_assigned(reducer, save):
+    """Puts reports into a job with a task, which holds such from release 0.15 or from a backup."""
+    batch_of = reducer.ingest._batch_of
+    with patch.object(
+        reducer.ingest, "_batch_of", lambda lane, rows: batch_of((lane[0], True, lane[2]), rows)
+    ):
+        return await save
 
 
 async def finish(world, job_id):

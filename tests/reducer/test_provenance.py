@@ -26,7 +26,7 @@ from clippool.protocol.job.outcome import pool_reports
 from clippool.protocol.messages import encode
 from clippool.protocol.reports import names, values
 from clippool.protocol.reports.values import Reports
-from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.staging import as_assigned, restart, run, submit, until
 from tests.reducer.test_blobs import spy_on
 from tests.seeded import fakes
 
@@ -184,7 +184,7 @@ def test_a_shard_that_two_schedulers_ran_is_shown_as_redrawn():
         async def save(shard, attempt, estimate, *lost):
             row = packed().pack(key_of("job"), shard, attempt, 0, 0, 0, estimate, math.inf, 4)
             source = Provenance("w", lost=lost)
-            await world.call(lambda reducer: reducer.ingest.save(source, row, (), assigned=True), "n1/0")
+            await world.call(lambda one: as_assigned(one, one.ingest.save(source, row, ())), "n1/0")
 
         asked = Submission.of(Spec(shards=2, deadline_s=600, task="a:b", rollouts_per_shard=4))
         await world.call(lambda reducer: reducer.jobs.submit("job", asked), "n1/0")

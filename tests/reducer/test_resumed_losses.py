@@ -13,6 +13,7 @@ from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import ReportedRollout
 from clippool.protocol.reports.values import Reports
 from tests.protocol.written import LOST, Row
+from tests.reducer.staging import as_assigned
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_held_draws import Leader, no_other_leader  # noqa: F401
 
@@ -101,7 +102,7 @@ async def test_a_redo_takes_the_age_of_a_draw_that_its_worker_lost_before_an_upg
     leader, other = await Leader(world).submit(**SPEC), replace(LOSS, lost_by=("other", ""))
     saved = ReportedRollout("job", 0, 0, 1, worker="stand-in", team="", lost=(LOSS, other))
     pending = ReportedRollout("job", 1, 0, lost=(LOSS,), is_pending=True)
-    await leader.ask(lambda reducer: reducer.rollouts.save([saved, pending], assigned=True))
+    await leader.ask(lambda reducer: as_assigned(reducer, reducer.rollouts.save([saved, pending])))
     table = leader.holders()["n0/0"].table
     before = Reports(draws=table.draws.take(np.arange(4)))
     await leader.call("redo", [], ["lost"])

@@ -1,7 +1,6 @@
 """Reports and rollouts stay within a hard limit on memory, and the oldest jobs get the last of it."""
 
 import asyncio
-from functools import partial
 
 import pytest
 
@@ -48,17 +47,6 @@ async def test_a_job_that_can_never_fit_says_so_at_the_next_try_and_can_then_fin
             refused.append(place)
     assert refused and (await team.result()).rollout_coverage == 1
     assert [at for at, one in (await team.rollouts()).items() if not one.uri] == refused
-
-
-@scenario
-async def test_a_schedulers_rollouts_are_saved_without_the_uris_that_can_never_fit(world):
-    team = await Team(world).submit(task="a:b")
-    limit(world, 100)
-    for place in pairs():
-        rollouts = [ReportedRollout("job", *place, 1, worker="w", uri=f"{place}" * 300)]
-        save = partial(team.ask, lambda one, own=rollouts: one.rollouts.save(own, assigned=True))
-        assert (await save()).saved or (await save()).saved
-    assert (await team.result()).rollout_coverage == 1
 
 
 @scenario

@@ -19,7 +19,7 @@ from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.job.verdicts import Rulings
 from clippool.protocol.reports.tables import NEVER
 from clippool.server.routing import Request
-from tests.reducer.staging import links_of, restart, run, until
+from tests.reducer.staging import as_assigned, links_of, restart, run, until
 
 
 async def route(world, path, body=None, name="n1/0", nonce=""):
@@ -39,10 +39,10 @@ async def submit(world, job_id="j", owner=None, **spec):
 
 
 async def report(world, workers, job_id="j", generation=0):
-    """With tickets, so that no scheduler knows."""
+    """Past the task's leader, so that it does not know."""
     for shard, worker in enumerate(workers):
         row = packed().pack(key_of(job_id), shard, 0, generation, 0, 0, 0.5, math.inf, 1)
-        await world.call(lambda reducer, w=worker, r=row: reducer.ingest.save(w, r, (), True), "n1/0")
+        await world.call(lambda one, w=worker, r=row: as_assigned(one, one.ingest.save(w, r, ())), "n1/0")
 
 
 def generations(world):

@@ -34,7 +34,7 @@ class Append(Message, tag=1):
     version: int
     stamp: int
     metrics: tuple[str, ...]
-    assigned: bool
+    assigned: bool  # it may go to a job with a task: a late failure, or a report in a log of release 0.15
     rows: bytes
     workers: bytes  # the key of each row's source, as uint64
     names: list[Source]  # at least those that the keys stand for

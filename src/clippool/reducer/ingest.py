@@ -134,7 +134,6 @@ class Ingest:
         rows: bytes,
         metrics: tuple[str, ...],
         done: Done,
-        assigned: bool = False,
         team: int = 0,
         *,
         has_room: bool = False,
@@ -149,13 +148,13 @@ class Ingest:
         if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
             if not has_room:
                 self.check_room()
-            self._start_in_parts((metrics, assigned, False), worker, rows, done, team, stamp)
+            self._start_in_parts((metrics, False, False), worker, rows, done, team, stamp)
             return
         if stamp:
             alone = Gathered([rows], [worker], teams=[team], callbacks=[done], extra_bytes=extra, stamp=stamp)
-            self._start((metrics, assigned, False), alone)
+            self._start((metrics, False, False), alone)
             return
-        if not (gathered := self._gathered.get(kind := (metrics, assigned, False))):
+        if not (gathered := self._gathered.get(kind := (metrics, False, False))):
             if not has_room:
                 self.check_room()
             gathered = self._gathered[kind] = Gathered()
@@ -176,7 +175,8 @@ class Ingest:
     ) -> None:
         """As `submit`, for at most `wide.MAX_JOBS` packed rollouts, each with its source.
 
-        The caller has checked that there is room, and that their sender may report to their jobs.
+        The caller has checked that there is room, and that their sender may report to their jobs. A job
+        with a task takes only rows that are `assigned`.
         """
         if not (gathered := self._gathered.get(kind := (metrics, assigned, True))):
             gathered = self._gathered[kind] = Gathered()
@@ -199,7 +199,6 @@ class Ingest:
         worker: Source,
         rows: bytes,
         metrics: tuple[str, ...],
-        assigned: bool = False,
         team: int = 0,
         *,
         has_room: bool = False,
@@ -210,7 +209,7 @@ class Ingest:
         def done(refused: list[Refusal], conflicting: list[int]) -> None:
             resolve(future, (refused, conflicting))
 
-        self.submit(worker, rows, metrics, done, assigned, team, has_room=has_room, stamp=stamp)
+        self.submit(worker, rows, metrics, done, team, has_room=has_room, stamp=stamp)
         refused, conflicting = await future
         return Receipt(len(rows) // packed(len(metrics) or 1).size - len(refused), refused, conflicting)
 
@@ -219,11 +218,11 @@ class Ingest:
     ) -> list[Receipt]:
         """One request's reports. Very many kinds go some at a time, with their stamps set on arrival."""
         if len(kinds) <= 1:
-            return [await self.save(worker, rows, kind, False, team) for kind, rows in kinds.items()]
+            return [await self.save(worker, rows, kind, team) for kind, rows in kinds.items()]
         self.check_room()
         stamp = self._take_stamps(len(kinds) * MAX_PARTS) if len(kinds) > MAX_KINDS else 0
         saving = (
-            self.save(worker, rows, kind, False, team, has_room=True, stamp=stamp and stamp + at * MAX_PARTS)
+            self.save(worker, rows, kind, team, has_room=True, stamp=stamp and stamp + at * MAX_PARTS)
             for at, (kind, rows) in enumerate(kinds.items())
         )
         receipts = await asyncio.gather(*islice(saving, MAX_KINDS))

@@ -85,8 +85,8 @@ class _Part(NamedTuple):
 class _Saving:
     """One call's rollouts on their way."""
 
-    def __init__(self, ingest: Ingest, assigned: bool) -> None:
-        self._ingest, self._assigned = ingest, assigned
+    def __init__(self, ingest: Ingest) -> None:
+        self._ingest = ingest
         self.refused, self._conflicting, self._waits = (
             list[Refusal](),
             list[int](),
@@ -100,7 +100,7 @@ class _Saving:
             resolve(wait)
 
         self._waits.append(wait := asyncio.get_running_loop().create_future())
-        self._ingest.submit_rollouts(part.sources, part.rows, metrics, done, self._assigned, part.uris)
+        self._ingest.submit_rollouts(part.sources, part.rows, metrics, done, False, part.uris)
 
     async def receipt(self, count: int) -> Receipt:
         for wait in self._waits:
@@ -118,18 +118,14 @@ class Rollouts:
 
     # Saving
 
-    async def save(
-        self, rollouts: Sequence[ReportedRollout], caller: Caller | None = None, assigned: bool = False
-    ) -> Receipt:
-        """Each is on a quorum, unless it is refused. With no `caller`, they are a scheduler's."""
+    async def save(self, rollouts: Sequence[ReportedRollout], caller: Caller | None = None) -> Receipt:
+        """Each is on a quorum, unless it is refused. With no `caller`, no token is checked."""
         self._ingest.check_room()
-        saving, targets = _Saving(self._ingest, assigned), dict[str, _Target | Why]()
+        saving, targets = _Saving(self._ingest), dict[str, _Target | Why]()
         for start in range(0, len(rollouts), MAX_JOBS):
             if start:
                 await asyncio.sleep(0)
             part = rollouts[start : start + MAX_JOBS]
-            if assigned and (full := self._ingest.without_room):  # a worker could not leave its `uri` out
-                part = [replace(one, uri="") if key_of(one.job) in full else one for one in part]
             await self._add_targets(targets, sorted({one.job for one in part} - targets.keys()), caller)
             for metrics, packed in _packed(part, start, targets, caller, saving.refused).items():
                 indexes, rows, sources, uris = zip(*packed, strict=True)
@@ -156,7 +152,7 @@ class Rollouts:
             if not (part := _packed_at_once(outcomes[start : start + step], told, packers, caller)):
                 return None
             parts[start] = part
-        saving = _Saving(self._ingest, False)
+        saving = _Saving(self._ingest)
         for start, part in parts.items():
             saving.submit(message.metrics, range(start, start + step), part)
         return await saving.receipt(len(outcomes))

@@ -29,7 +29,7 @@ LEFT_OUT = "the job was submitted without this worker or shard, so it leaves the
 SOURCES_AT_ONCE = 500  # each takes some Python, and other requests wait meanwhile
 
 
-async def save_recounted(reducer: Reducer, records: Records, caller: Caller, assigned: bool = False) -> Saved:
+async def save_recounted(reducer: Reducer, records: Records, caller: Caller) -> Saved:
     """Save the reports as their jobs count them, and none that their job left out."""
     rows = np.frombuffer(records.rows, report_dtype(len(records.metrics) or 1)).copy()
     sources: list[Source] = (
@@ -72,7 +72,6 @@ async def save_recounted(reducer: Reducer, records: Records, caller: Caller, ass
             _as_stored(source, caller),
             rows.take(indexes).tobytes(),
             records.metrics,
-            assigned,
             caller.team_key,
             has_room=True,
         )

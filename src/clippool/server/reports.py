@@ -232,7 +232,7 @@ def submit_plain(reducer: Reducer, body: bytes, caller: Caller, respond: Callabl
         check_count(len(batch.reports))
         if rows := _pack_plain(batch.reports):
             reducer.senders.note_unaskable()
-            reducer.ingest.submit(caller.source(batch.worker), rows, (), done, False, caller.team_key)
+            reducer.ingest.submit(caller.source(batch.worker), rows, (), done, caller.team_key)
     except (ValueError, msgspec.DecodeError, RecursionError, ClippoolError):
         return False
     return bool(rows)
@@ -264,7 +264,6 @@ def routes(reducer: Reducer) -> list[Route]:
                     reducer,
                     Records(0, told if provenances else batch.worker, rows, metrics),
                     request.caller,
-                    False,
                 )
             )
         conflicting: list[int] = []

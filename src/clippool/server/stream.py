@@ -219,7 +219,7 @@ class Stream(Framed):
                     self._start_call("POST", self._save_with_specs, request, caller, len(frame))
                     return
                 source, done = caller.source(request.worker), partial(self._saved, request.id)
-                self._reducer.ingest.submit(source, request.rows, request.metrics, done, False, team)
+                self._reducer.ingest.submit(source, request.rows, request.metrics, done, team)
                 if not self._is_polled and len(frame) < READ_BYTES and self._writable.is_set():
                     self._set_polled(True)
             elif isinstance(request, Call):

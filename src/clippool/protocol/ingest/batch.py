@@ -178,7 +178,7 @@ class Batch:
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
         self.unsent, self.tries, self._sent_ns = [], self.tries + 1, sent_ns
         self.without_room.clear()
-        if self.tries == 1:  # the replicas check too, but those of release 0.5.1 may still be running
+        if self.tries == 1:  # the replicas check too
             places = self._well_formed(places)
         if not len(places):
             return iter(())
@@ -228,8 +228,8 @@ class Batch:
         self._refuse_unsent(are_full(crowded, self.rows), FULL)
         if self._has_extras:
             self._refuse_unsent(self._are_from(bulk_of) & take_no_bulk(crowded, self.rows), TOO_BULKY)
-        if (self._has_extras or self._uris) and without_room and not self._assigned:
-            is_needy = self._are_from(partial(needs_room, is_rollout=self._are_rollouts, is_assigned=False))
+        if (self._has_extras or self._uris) and without_room:
+            is_needy = self._are_from(partial(needs_room, is_rollout=self._are_rollouts))
             is_needy |= tags_of(self.rows) > 0
             keys = np.fromiter(without_room, np.uint64, len(without_room))
             self._refuse_unsent(is_needy & np.isin(self.rows["job"], keys), NO_ROOM)

@@ -63,12 +63,10 @@ def _rows_of(frame: Append) -> Rows:
     return np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))
 
 
-def needs_room(source: Source, *, is_rollout: bool, is_assigned: bool) -> bool:
-    """Whether it brings what its job's spec does not bound. A scheduler's lists of lost draws are short."""
+def needs_room(source: Source, *, is_rollout: bool) -> bool:
+    """Whether it brings what its job's spec does not bound."""
     if isinstance(source, str):
         return False
-    if is_assigned:
-        return bool(source.uri)
     return extra_bytes(source) > 0 if is_rollout else unforeseen_bytes(source) > BULKY_BYTES
 
 
@@ -83,9 +81,7 @@ def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
     if not (names or is_rollout):
         return []
     rows = _rows_of(frame)
-    needy = rows_from(
-        one for one in names if needs_room(one, is_rollout=is_rollout, is_assigned=frame.assigned)
-    )
+    needy = rows_from(one for one in names if needs_room(one, is_rollout=is_rollout))
     keys = {*np.unique(needy["job"]).tolist(), *np.unique(rows["job"][tags_of(rows) > 0]).tolist()}
     for key, shard in rows_from(filter(bulk_of, names))[["job", "shard"]].tolist():
         if (job := state.jobs.get(key)) and job.entry and shard < job.spec.shards and job.table.has(shard):

@@ -109,7 +109,7 @@ class Judge:
             return RowVotes(_LATE, why_not_kept(job.id))
         spec, shard, generation = job.spec, row[_SHARD], row[_GENERATION]
         if spec.task and not frame.assigned:
-            detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"
+            detail = f"job {named.id} has a task, so only its own workers can score its shards"
             return RowVotes(Vote.NOT_ASSIGNED, detail)
         if self._has_rollouts:
             if 0 <= shard - Layout.of(spec).failure_cell(0) < spec.shards:
