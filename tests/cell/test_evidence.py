@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from clippool.cell import evidence, judge, lengths, ranks
+from clippool.cell import checks, evidence, judge, lengths, ranks
 from clippool.cell.trials import FIRST_REPLAY
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
@@ -70,7 +70,7 @@ def test_scores_that_are_missing_convict_nobody():
         for others in range(4)
     ]
     won = 50 * sum(winnings(one) for one in scores)[0]
-    assert won.min(0).max() < 1 < judge.CONVICTED < won.max()
+    assert won.min(0).max() < 1 < checks.CONVICTED < won.max()
 
 
 # Convictions
@@ -282,9 +282,9 @@ def test_a_job_that_allows_no_copies_is_not_replayed():
 
 
 def test_false_alarms_convict_nobody_and_keep_to_their_budget(monkeypatch):
-    monkeypatch.setattr(judge, "SUSPECTED", -5)
-    monkeypatch.setattr(judge, "LEAST_SUSPECTED", 0)
-    monkeypatch.setattr(judge, "FREE_DRAWS", 0)
+    monkeypatch.setattr(checks, "SUSPECTED", -5)
+    monkeypatch.setattr(checks, "LEAST_SUSPECTED", 0)
+    monkeypatch.setattr(checks, "FREE_DRAWS", 0)
     faulty = Faulty(
         "all or nothing", jobs=((30, 10),) * 12, slots=(8,) * 9, speeds=(1, 0.5, 2), broken=0, draw_s=2
     )

@@ -19,7 +19,7 @@ which come less often as the fleet grows.
 | Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
-| Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `probation`, `judge` |
+| Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `checks`, `probation`, `judge` |
 """
 
 import math

@@ -5,6 +5,7 @@ from operator import attrgetter
 import numpy as np
 
 from clippool.cell import backups, copies, limits, slow, versions
+from clippool.cell.checks import are_suspects
 from clippool.cell.columns import Array, where
 from clippool.cell.dealing import are_present
 from clippool.cell.judge import Judge
@@ -38,7 +39,7 @@ def statuses(state: State, judge: Judge, now: float) -> list[WorkerStatus]:
         speeds[is_timed] = np.median(slownesses) / slownesses
     speeds = np.where(workers.slowness[own] > 1, 1 / workers.slowness[own], speeds)
     order, (shards, failures) = workers.heard_at[own].argsort(), judge.totals()
-    suspects = {(name, team_in(scope)) for name, scope in state.accounts.subject[judge.are_suspects()]}
+    suspects = {(name, team_in(scope)) for name, scope in state.accounts.subject[are_suspects(state)]}
     for worker, speed in zip(own[order].tolist(), speeds[order].tolist(), strict=True):
         info, verdicts = workers.info[worker], state.eligibility.verdicts
         verdict = verdicts.get((info.name, None)) or verdicts.get((info.name, info.team))
