@@ -7,7 +7,7 @@
 
 ## What was built
 
-- **One statistic.** A block of scores is ranked, and each of 0.15's 14 bets pays its share of the block's mean. Pairs could win only 0.6 a shard, so a shard function that scores zeros would have needed 30 shards. It now takes about 10.
+- **One statistic.** A block of scores is ranked, and each of 0.15's 14 bets pays its share of the block's mean. Pairs could win only 0.6 a shard, so a shard function that scores zeros would have needed 30 shards. About 10 now suffice.
   Stored verdicts keep the meaning of their `bet`, and 0.15's stored evidence is read.
 - **Three readings** of a draw with no score: the least, the most and the median. Each has its own CUSUM, and the kindest counts. That replaces 0.15's rules for uneven losses.
 - **One kind of replay,** for checks and probation. A batch is a job with no table and a new seed, whose draws are all trials.
@@ -81,10 +81,11 @@ In standard errors, on the real scheduler (`tests/known_issues/scheduled.py`).
 | Resumed with hangs | 24 | -1.7 | All | 1.2, likewise |
 | Resumed on quicker machines | 40 | +1.7 | 92% | 1.5, likewise |
 
-The second row was -2.7 and 70%. Shards of up to three are now ranked across their group, and a worker with no record is suspected sooner. Neither change helped alone.
+The second row was -2.7 and 70%. Shards of up to three are now ranked across their group, and a worker with no record is suspected sooner. The first change alone gained nothing.
 Brief draws could be corrected now that a small fleet's ages are good to 50 ms. But a row does not say how good its age is, and a large fleet's are good only to a second. The interval holds, so the estimator is unchanged.
 Two waves, goals and a team's own scheduler do not depend on this scheduler, and were not measured again.
 
 ## Scripts of old bugs
 
 `known-K19-instant-workers` and `workers-ban-overlaps-none` showed their bugs again, and each now has a test. `contract-held-draws-cleared-as-saved` needs a shard's rollouts to come in order. `test_unheard` has its faults.
+`draws-power-loss-is-no-wave` fails by design, since ages are kept only in memory. A wave that takes every node too is now excused if its job had no score yet, which is that script's case. In any other job its draws are `unaccounted`.

@@ -231,3 +231,15 @@ def job_with_three_deaths(by_draws):
 
 def test_draws_that_kill_at_one_moment_and_never_again_send_just_the_frames_of_a_wave():
     assert job_with_three_deaths(by_draws=True)[1] == job_with_three_deaths(by_draws=False)[1]
+
+
+@pytest.mark.parametrize(("at", "cause"), [(1.5, "preempted"), (6, "unaccounted")])
+def test_a_wave_that_takes_every_node_too_leaves_draws_unknown_only_once_their_job_has_scores(at, cause):
+    world = fleet_of([25] * 4, lambda *_: world.random.uniform(3, 12))
+    job = world.submit(75)
+    world.run_to(at)
+    for worker in range(4):
+        kill(world, worker)
+    job.ages.clear()
+    world.new_leader()
+    assert world.end() and losses(job).keys() == {cause}

@@ -152,7 +152,11 @@ def _dismiss(state: State, rows: Array, now: float) -> None:
     ending.deny(state, rows[is_open & is_unsent], now)
     if not len(rows := rows[is_open & ~is_unsent]):
         return
-    fate, is_known = state.workers.fate[draws.worker[rows]], ~np.isnan(draws.age[rows])
+    fate, is_forgotten = state.workers.fate[draws.worker[rows]], np.isnan(draws.age[rows])
+    # If their job had no score yet, a wave left it no quick outcomes to lean to.
+    is_unscored = ~state.jobs.was_begun & (state.jobs.scored_at == -math.inf)
+    draws.age[rows[is_forgotten & (fate != DIED) & is_unscored[draws.job[rows]]]] = 0
+    is_known = ~np.isnan(draws.age[rows])
     is_blamed = _are_blamed(state, rows, fate) & is_known
     has_crashed = is_blamed & (fate == DIED)
     draws.text[rows[has_crashed]] = _UNHEARD
