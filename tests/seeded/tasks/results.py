@@ -29,6 +29,7 @@ def outcomes_of(story, workers):
     outcomes, left_out = {}, _left_out(story, earlier)
     for rollout in range(story.rollouts):
         counted, lost = earlier.get(rollout, Outcome(None, []))
+        lost = _without_copies(lost, story.forerunner)
         if rollout // story.per_shard in (story.spec.without_shards or ()):
             counted, lost = None, []
         if counted and rollout not in left_out:
@@ -40,6 +41,12 @@ def outcomes_of(story, workers):
         own = [row for row in rows[:scored] if row.stage != Stage.DENIED]
         outcomes[rollout] = Outcome(rows[scored] if is_complete else None, lost + own)
     return outcomes
+
+
+def _without_copies(lost, forerunner):
+    """A copy behind an open draw is not inherited, whether it has scored or not."""
+    are_open = (at for at, row in enumerate(lost) if row.story is forerunner and row.stage == Stage.GRANTED)
+    return lost[: next(are_open, len(lost)) + 1]
 
 
 def _left_out(story, earlier):
