@@ -156,7 +156,7 @@ def test_the_limit_still_grows_once_all_draws_have_slowed(quick_s):
 def test_a_draw_whose_worker_fell_silent_may_have_been_paused_and_gets_no_declared_score():
     world, job = with_declared(lambda world, _: 100 if len(world.starts) == 20 else 1, 30, [1])
     world.cut_off(0, 40, 100)
-    assert world.end() and not unscored(job) and not zeros(job)
+    assert world.end() and not unscored(job) and not zeros(job) and losses(job) == {"timeout": 1}
 
 
 def test_a_set_up_and_a_rollout_may_each_take_nearly_all_of_their_time():

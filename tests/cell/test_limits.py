@@ -87,7 +87,7 @@ def test_owners_share_a_limit_equally_whatever_else_they_run():
     world.submit(5_000, owner="large")
     limited = [world.submit(500, owner=owner, limits=("x",)) for owner in ("large", "small")]
     samples = [world.run_to(until).running() for until in range(15, 25)]
-    assert all(4.5 <= sum(each[job] for each in samples) / 10 <= 7 for job in limited)
+    assert all(5 <= sum(each[job] for each in samples) / 10 <= 7 for job in limited)
     assert samples[-1].total() > 90
     assert all("the limit x" in world.cell.waiting_for(job.token) for job in limited)
 

@@ -108,11 +108,16 @@ def test_a_leader_that_is_too_slow_for_its_fleet_costs_some_speed_and_not_all(tu
 
 def test_an_overdue_draw_is_given_up_in_time_beside_many_other_jobs():
     def run_of(_, held):
-        is_hung = held.brief.id != "job-0" or held.rollout == 1
-        return HANG_S if is_hung else Run(world.random.uniform(1, 5), (world.random.randrange(2),))
+        if held.brief.id != "job-0":
+            return HANG_S
+        if held.rollout == 1:
+            hung_at.append(world.time)
+            return HANG_S
+        lengths.append(world.random.uniform(1, 5))
+        return Run(lengths[-1], (world.random.randrange(2),))
 
-    world = Script([100] * 4, run_of)
-    job = world.submit(100, 2, min_coverage=0.9, deadline_s=86_400)
+    hung_at, lengths, world = [], [], Script([100] * 4, run_of, turn_s=0.025)
+    job = world.submit(100, 2, min_coverage=0.9, deadline_s=86400)
     for _ in range(16):
-        world.submit(1, deadline_s=86_400)
-    assert 2 * 5 < world.finish(job) < 2 * 5 * 1.19 + 0.5  # lengths are known to a quarter of an octave
+        world.submit(1, deadline_s=86400)
+    assert world.finish(job) == pytest.approx(hung_at[0] + 2 * sorted(lengths)[-2], abs=0.1)

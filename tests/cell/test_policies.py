@@ -121,11 +121,11 @@ def test_slow_workers_hold_up_no_replicated_job():
 
 
 def test_under_replicate_a_copy_is_a_ready_stand_in():
-    world = Script([1] * 2, lambda *_: 100, turn_s=0.25)
+    world = Script([1] * 2, lambda *_: 100, turn_s=0.1)
     job = world.submit(1, redundancy="replicate:2")
     world.run_to(90)
     next(one.worker for one in world.starts if one.draw == 0).die()
-    assert world.end() < 101 + 0.5 and losses(job) == {"crashed": 1} and len(world.starts) == 2
+    assert world.end() < 101 and losses(job) == {"crashed": 1} and len(world.starts) == 2
 
 
 @pytest.mark.parametrize("copies", [2, 3])

@@ -19,8 +19,12 @@ PATIENCE_S = 90
 # These are times and ids, or say which release made a result.
 UNLIKE = {"closed_at", "duration_s", "estimator_version", "task_versions", "errors"}
 # In 0.15, a redone worker's rollout that came last in one job came first in its `from_job`. That changes the
-# answers of these stories from these steps on.
-MENDED_FROM = {"story-8": 23, "story-9": 38, "story-39": 16}
+# answers of these stories at these steps.
+MENDED = {
+    "story-8": {23, 34, 35, 47, 51, 52},
+    "story-9": {38, 48, 49, 57, 58, 60, 73, 74},
+    "story-39": {16, 22, 23},
+}
 
 
 def recorded():
@@ -137,7 +141,7 @@ def check_answers(story, answers, start=0):
     steps = enumerate(zip(story["steps"][start:], answers, story["answers"][start:], strict=True), start)
     for at, ((verb, job_id, _), now, then) in steps:
         found = list(differences(now, then))
-        if at >= MENDED_FROM.get(job_id.rpartition("-")[0], math.inf):
-            assert found or at > MENDED_FROM[job_id.rpartition("-")[0]], f"{job_id} has 0.15's wrong answer"
+        if at in MENDED.get(job_id.rpartition("-")[0], ()):
+            assert found, f"step {at} of {job_id} has 0.15's wrong answer"
             continue
         assert not found, "\n".join([f"step {at}, {verb} of {job_id}:", *found[:10]])

@@ -86,7 +86,7 @@ def finish_tasks(cluster, client, promised, suffix=""):
 
 
 def test_its_folders_keep_every_draw(tmp_path, monkeypatch):
-    monkeypatch.setattr(stories, "MENDED_FROM", {})  # 0.15 made those jobs before it stopped
+    monkeypatch.setattr(stories, "MENDED", {})  # 0.15 made those jobs before it stopped
     with from_fixture(tmp_path, FIXTURE) as cluster, clippool.Client(cluster.urls, cluster.token) as client:
         promised, recorded = promised_in(tmp_path), stories.recorded()
         cluster.start(*cluster.names)

@@ -9,6 +9,7 @@ from clippool.cell.limits import Use
 from clippool.dispatch import relayed
 from clippool.dispatch.loans import GATHER_S, LOAN_S, UNLIMITED, Allowance, Demand, Keeper, Loan
 from clippool.dispatch.port import SchedulingPort
+from clippool.reducer import contained
 
 ASK_EVERY_S, READ_EVERY_S = 0.09, 0.5
 
@@ -61,9 +62,17 @@ class Keepers:
         self._port, self._random = port, random
         self._keepers: dict[str, Keeper] = {}
         self._sizes: dict[str, int | None] | None = None
-        self._read_at = -math.inf
+        self._read_at = self._failed_at = -math.inf
 
     def hear(self, sender: str, demand: Demand) -> None:
+        """After a bug, new keepers learn what is running before they lend any, as after a move."""
+        try:
+            self._hear(sender, demand)
+        except Exception as error:
+            contained.note("the keeper of a limit", error)
+            self._keepers, self._failed_at = {}, self._port.now()
+
+    def _hear(self, sender: str, demand: Demand) -> None:
         port, name, now = self._port, demand.limit, self._port.now()
         if port.places.keeper_of(name) != port.name:
             return
@@ -74,7 +83,7 @@ class Keepers:
             port.spawn(self._read())
         if not (keeper := self._keepers.get(name)):
             keeper = self._keepers[name] = Keeper(
-                port.places.moved_at + GATHER_S, self._random.getrandbits(62)
+                max(port.places.moved_at, self._failed_at) + GATHER_S, self._random.getrandbits(62)
             )
         size = None
         if (

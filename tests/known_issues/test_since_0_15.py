@@ -1,0 +1,75 @@
+"""Limits that the scheduler of release 0.15 met. The README's known issues describe each."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from clippool.cell.cell import Cell
+from clippool.reducer import contained
+from tests.cell.evaluations import Evaluation
+from tests.cell.scripts import Script
+from tests.cell.test_first_draws import fleet
+from tests.cell.test_own_scores import weak_worker_beside
+from tests.cell.test_truth import runs_of
+from tests.known_issues.test_bounds import known
+from tests.reducer.staging import run
+from tests.reducer.test_leaders import TASK, Loads, open_jobs, submit
+
+pytestmark = pytest.mark.slow
+
+
+@known("a task's jobs share their leader's columns, so any error restarts that leader")
+def test_an_error_in_one_job_holds_up_no_other_job_of_its_task(monkeypatch):
+    def add(cell, job, now):
+        if job.id == "job2":
+            raise TypeError("planted")
+        real(cell, job, now)
+
+    async def scenario(world):
+        await open_jobs(world, loads, 1)
+        await submit(world, [2])
+        await asyncio.sleep(10)
+        found = (one.reducer.cells.leaders.get(TASK) for one in world.processes.values())
+        assert any(one and one.jobs.token_of("job1") is not None for one in found)
+
+    monkeypatch.delenv(contained.STOP_ON_ERROR)
+    loads, real = Loads(monkeypatch), Cell.add
+    monkeypatch.setattr(Cell, "add", add)
+    run(scenario)
+
+
+@known("a quick worker is held to its share of all jobs together, and not of each")
+def test_several_quick_workers_keep_to_their_shares_of_each_job():
+    world = Script([1] * 20, lambda worker, _: 60 if worker > 2 else 2, turn_s=0.5)
+    jobs = [world.submit(deadline_s=10_000) for _ in range(5)]
+    world.end(10_000)
+    assert max(world.wins(job)[worker] for job in jobs for worker in range(3)) <= 5
+
+
+@known("waves cost more than the draws that they interrupt, probably the scores that await a frame")
+def test_waves_cost_no_more_extra_rollouts_than_they_did():
+    """They cost 1.32 to 1.36% on this fleet, of which the slow worker's first draws are 1.28%."""
+    slots = (128, 64, 32, 48, 96, 32, 64, 40, 72, 32, 56, 32)
+    one = Evaluation(shards=2500, rollouts=1, slots=slots, draw_s=5, slow=1, preempted=0.1, crashes=0.002)
+    assert runs_of(one, 2).extra.mean() < 0.014
+
+
+@known("a pause of a second is excused before a worker counts as slow")
+def test_a_new_fleets_slow_worker_gets_copies_soon_after_the_shortest_draw():
+    def draw(worker, *_):
+        passes = random.random() < 0.5
+        return float(passes), (5 if passes else 15) * random.uniform(0.9, 1.1) * (1 if worker else 20)
+
+    random, world = Random(0), fleet([20] * 100, "rollout", draw)
+    world.submit(100, 20)
+    world.until(lambda: world.rollouts >= 2020)
+    assert world.elapsed_s < 6.5
+
+
+@known("the one test of scores needs more shards here than ranks did")
+def test_a_weak_worker_is_convicted_within_48_shards_though_another_fails_some():
+    world = weak_worker_beside(lambda worker, shard, _: worker == 1 and shard % 4 == 0)
+    world.submit(2000, min_coverage=0.9)
+    world.until(lambda: world.convictions)
+    assert sum(one.worker is world.workers[0] and not one.is_trial for one in world.starts) <= 48
