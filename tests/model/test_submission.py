@@ -26,23 +26,21 @@ def parse(**fields):
 def test_a_spec_that_uses_nothing_new_is_written_as_the_first_format_was(fields):
     spec = parse(**fields).spec
     assert list(json.loads(to_json(spec))) == FORMAT_1.split()
-    assert (spec.format, spec.assignment) == (1, "random" if fields else "unknown")
+    assert spec.assignment == ("random" if fields else "unknown")
 
 
 @pytest.mark.parametrize(
     "fields",
     [{"assignment": "random"}, {"weighting": "shards"}, {"priority": 1}, {"groups": {"a": [[0, 5]]}}],
 )
-def test_a_feature_of_format_2_waits_for_no_upgrade_and_survives_the_store(fields):
+def test_a_feature_of_format_2_survives_the_store(fields):
     spec = parse(**fields).spec
-    assert spec.format == 1
     assert StoredSpec(StoredSpec.of(spec).packed).spec == spec == from_json(to_json(spec), Spec)
 
 
 @pytest.mark.parametrize("fields", [{"own_scores": True}, {"metrics": {"a": {}, "b": {"judge": True}}}])
-def test_a_feature_of_format_3_waits_for_an_upgrade_only_beside_a_newer_one(fields):
+def test_a_feature_of_format_3_survives_the_store(fields):
     spec = parse(priority=1, **fields).spec
-    assert (spec.format, parse(seeded=True, **fields).spec.format) == (1, 8)
     assert StoredSpec(StoredSpec.of(spec).packed).spec == spec == from_json(to_json(spec), Spec)
 
 

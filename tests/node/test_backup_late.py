@@ -282,7 +282,7 @@ def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatc
 
         left = sorted(world.processes.keys() - set(world.map.placement_of(KEY).reducers))
         placement = types.SimpleNamespace(reducers=tuple(left))
-        maps = [types.SimpleNamespace(all_know=lambda _: True, placement_of=lambda _: placement)]
+        maps = [types.SimpleNamespace(placement_of=lambda _: placement)]
         maps[0].known_format = world.map.known_format
         operator = operator_of(world, monkeypatch)
         monkeypatch.setattr(copying, "_cluster", cluster)

@@ -28,6 +28,11 @@ LIAR = Provenance("liar", token="red/0123456789ab.0")
 GAP = object()  # a rollout that is not sent
 
 
+def decide_as_before(patch, **stored):
+    """Redos get these fields, as those in an earlier release's log have them."""
+    patch.setattr(redo, "RedoDecision", lambda *args, **fields: values.RedoDecision(*args, **fields | stored))
+
+
 async def redo_while_cut_off(world, worker=LIAR):
     """Gives the team, and the same team at the replica that misses the redo."""
     team = await Team(world).submit(close="hold")
@@ -253,7 +258,7 @@ def test_after_a_redo_from_before_the_upgrade_it_gives_way_as_the_log_expects(
         team = await Team(world).submit(**{"rollouts_per_shard": None, size: 4})
         await team.report([0], worker="liar")
         with monkeypatch.context() as patch:
-            patch.setattr(redo, "COVERAGE_FORMAT", 10**6)
+            decide_as_before(patch, keeps_coverage=False)
             await team.call("redo", [], ["liar"])
         await team.report([1], worker="liar", unscored=1)
         await team.save([ReportedRollout("job", 1, *one, worker="sound") for one in enumerate(scores)])
@@ -370,14 +375,14 @@ async def test_its_late_whole_report_hides_no_rollout_from_the_next_job(world):
     )
 
 
-def test_no_replica_drops_a_row_until_all_would(monkeypatch):
+def test_a_redo_from_before_format_12_drops_no_row(monkeypatch):
     async def mixed(world):
         team, cut_off = await redo_while_cut_off(world)
         await cut_off.report([1], worker=LIAR)
         await heal(team)
         assert await workers_at_close(team) == ["liar"]
 
-    monkeypatch.setattr(redo, "ENDED_FORMAT", 10**6)
+    decide_as_before(monkeypatch, ends=False)
     run(mixed)
 
 

@@ -54,7 +54,7 @@ async def lose_some(archive):
     await archive.note_lost_late([(KEY, CLOSED.closed_ms, 12345)])
 
 
-def copy(donor, receiver, before_page=None, *, is_old=False, inherits=False, takes_early_last=True):
+def copy(donor, receiver, before_page=None, *, is_whole=False, inherits=False):
     """Returns how many pages of parts were asked for."""
     pages = []
 
@@ -64,8 +64,7 @@ def copy(donor, receiver, before_page=None, *, is_old=False, inherits=False, tak
             if before_page and len(pages) == 2:
                 await before_page()
         if isinstance(request, FetchItems):
-            request.takes_outlines &= not is_old
-            request.takes_early_last &= takes_early_last
+            request.takes_outlines &= not is_whole
         return await giver.answer(seal(request))
 
     giver = Repair(donor, None)
@@ -99,10 +98,10 @@ def test_rivals_and_resends_end_as_after_a_whole_copy(small_parts, seed):
     ]
     sides = [[one for one in batches if draw.random() < share] for share in (0.9, seed % 3 / 2.2)]
     ends = []
-    for is_old in True, False:
+    for is_whole in True, False:
         first, second = map(archive_with, sides)
-        copy(first, second, is_old=is_old)
-        copy(second, first, is_old=is_old)
+        copy(first, second, is_whole=is_whole)
+        copy(second, first, is_whole=is_whole)
         ends += held(first), held(second)
     assert ends[:2] == ends[2:] and ends[2] == ends[3]
 
@@ -154,7 +153,7 @@ def watch_for_early_rows(archive, monkeypatch):
 RESTORED = [*BATCHES, late_reports([150, 399], [1, 1], [1, 1])]  # the earliest rows are in three parts
 
 
-@pytest.mark.parametrize("way", ["restore", "copy", "copy to an earlier release"])
+@pytest.mark.parametrize("way", ["restore", "copy"])
 def test_a_restored_jobs_earliest_late_reports_arrive_only_with_all_the_others(small_parts, monkeypatch, way):
     monkeypatch.setattr(late_parts, "PAGE_SLICES", 2)
     donor, receiver = archive_with(RESTORED, replace(CLOSED, late_before_ns=2)), MemoryArchive()
@@ -163,9 +162,9 @@ def test_a_restored_jobs_earliest_late_reports_arrive_only_with_all_the_others(s
         monkeypatch.setattr(encoding, "SLICE_BYTES", 1000)
         asyncio.run(receiver.restore_late([(KEY, CLOSED.closed_ms, exported(donor))], {}))
     else:
-        copy(donor, receiver, takes_early_last=way == "copy")
+        copy(donor, receiver)
     assert {count for has_early, count in states if has_early} == {402}
-    assert (len(set(states)) > 3) == (way != "copy to an earlier release")
+    assert len(set(states)) > 3
     assert held(receiver) == held(donor)
 
 

@@ -31,9 +31,7 @@ class FleetView(msgspec.Struct, frozen=True):
 
     workers: int | None = None  # the live ones that may run it; None if the scheduler did not answer
     slow_workers: list[str] = []
-    awaited_limit: str | None = None  # the name of a limit that it waits for, or "" for its own `max_running`
     running: list[RunningRollout] = []  # of the shard that was asked about
-    awaits_check: bool = False  # all of it has run, and one of its workers is likely to be convicted
     waiting_for: str | None = None  # why its cell gives it no grants
 
 

@@ -106,7 +106,6 @@ class Plan:
         table = inspect_log.read({"": self.header | {"samples": samples}}, replace(rules, filter_name="mean"))
         self.reports = build(table, rules)
         self.rules = replace(rules, metrics=tuple(self.reports.metrics), may_lack_first=True, group_by=None)
-        self.number_of = {name: shard for shard, name in enumerate(self.reports.names or ())}
         shards = self.reports.rollouts.shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
         self._fingerprints: dict[int, dict[str, str]] = {}

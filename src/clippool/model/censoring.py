@@ -100,12 +100,10 @@ class Redos(Struct, frozen=True, dict=True):
             lost = afresh(lost, is_restart=self.restarted_in > generation)
         return self.of_workers(lost, generation)
 
-    def outlasting_all(
-        self, voided: Sequence[Mapping[int, Sequence[LostDraw]]], since: int = 0
-    ) -> dict[int, list[LostDraw]]:
+    def outlasting_all(self, voided: Sequence[Mapping[int, Sequence[LostDraw]]]) -> dict[int, list[LostDraw]]:
         """By shard, from the lists in the reports that each generation left out. A rollout keeps its last."""
         found = dict[int, list[LostDraw]]()
-        for generation, by_shard in enumerate(voided[since:], since):
+        for generation, by_shard in enumerate(voided):
             for shard, listed in by_shard.items():
                 lost = self.outlasting(listed, shard, max(generation - 1, 0))
                 own = {loss.rollout for loss in lost}

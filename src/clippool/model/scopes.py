@@ -26,13 +26,6 @@ def may_testify(witness: str | None, against: str | None) -> bool:
     return not witness or bool(against and set(teams_in(against)) <= set(teams_in(witness)))
 
 
-def scope_of(team: str | None, witnesses: Iterable[str | None], owner: str | None) -> str | None:
-    """The `team` of a verdict on a worker of this team, from a job of this owner."""
-    if all(may_testify(witness, team) for witness in witnesses):
-        return team
-    return local_scope(team, owner)
-
-
 def local_scope(team: str | None, owner: str | None) -> str:
     return f"{team or ''}{_BEFORE_OWNER}{owner or ''}"
 

@@ -125,8 +125,6 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     top_ups: int = 0  # the service counts the times that a `from_job` has added rollouts to its shards
 
 
-_NAMES = _Fields.__struct_fields__
-_FORMAT_8_FIELDS = _NAMES[_NAMES.index("max_rollouts_per_shard") :]
 _written_assignment = vars(_Fields)["assignment"]
 
 
@@ -156,19 +154,6 @@ class Spec(_Fields, frozen=True):
     def assignment(self) -> Assignment:
         """Its default depends on `task`, and is not written out."""
         return _written_assignment.__get__(self) or self._usual_assignment
-
-    @property
-    def new_features(self) -> list[str]:
-        """The fields that it uses and release 0.9 lacks, the newest last."""
-        written = msgspec.to_builtins(msgspec.structs.replace(self, params=None))
-        if self.max_rollouts_per_shard == self.rollouts_per_shard:  # see `as_before_plans`
-            written.pop("max_rollouts_per_shard", None)
-        return [name for name in _FORMAT_8_FIELDS if name in written]
-
-    @property
-    def format(self) -> int:
-        """A cluster takes the job only once all of its nodes know this format. 1 if any node will do."""
-        return 8 if self.new_features else 1
 
     @property
     def policy(self) -> Redundancy:

@@ -80,11 +80,11 @@ class Ack(Message, tag=2):
     details: list[str] = []
     conflicting: list[int] = []  # saved rows that differ from the report that their shard had
     fence_ns: int = 0  # if a closed job's may be why some rows must be retried. See `fences`
-    crowded: dict[int, bytes] = {}  # as in `crowding`. An earlier release ignores it
+    crowded: dict[int, bytes] = {}  # as in `crowding`
 
 
 class Late(Message, tag=3):
-    """Logged in place of `LateRows` while any node runs 0.4: each job's key, closing time and reports."""
+    """In older logs, in place of `LateRows`: each job's key, closing time and reports."""
 
     reports: list[tuple[int, int, Reports]]
 
@@ -366,9 +366,7 @@ class JobState(Message, tag=14):
     is_sealed: bool = False  # then it may hold reports that the coming result leaves out
     job_error: str = ""  # with "progress": an error of the service's that holds the job up
     knows_workers: bool = False  # it has had a report from one of those that were asked about
-    quiet_s: float | None = (
-        None  # since its table last changed. An earlier release gives none, and ignores it
-    )
+    quiet_s: float | None = None  # since its table last changed
     errors: Errors | None = None  # with "progress"
 
 
@@ -386,8 +384,8 @@ class Fetch(Message, tag=16):
     version: int = 0  # late reports need a quorum of one epoch
     start: int = 0  # counted reports come a slice at a time, from this byte on
     takes_blob: bool = False
-    shard: int | None = None  # the only one whose late reports are needed. Releases before 0.8 give all
-    cells: tuple[int, int] | None = None  # likewise, for a range of cells and releases before 0.11
+    shard: int | None = None  # the only one whose late reports are needed
+    cells: tuple[int, int] | None = None  # likewise, for a range of cells
 
 
 class Fetched(Message, tag=17):
@@ -425,7 +423,7 @@ class Copy(Message, tag=20):
     register: Register | None = None
     fence_ns: int = 0
     epoch: int = 0  # as in `Decide`
-    # With the register: `Outranked.workers`, as uint64. An earlier release ignores it.
+    # With the register: `Outranked.workers`, as uint64.
     outranked_workers: bytes = b""
     promised: int = 0  # the epoch of the job's latest leader
 

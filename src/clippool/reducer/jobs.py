@@ -59,6 +59,7 @@ from clippool.protocol.messages import (
     Submit,
     encode,
 )
+from clippool.protocol.placement.partitions import OLDEST_PEER_FORMAT
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.sent import with_sent_packed
@@ -95,7 +96,6 @@ from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve, within
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
 
-UNVOUCHED_FORMAT = 13  # an earlier release would drop `Entry.unvouched`
 MAX_OFFERS = 4
 MAX_INLINE_FOLD_BYTES = 2**17
 _ITEM_BYTES = 8  # of a range's end, as JSON. A long name takes no longer to decode
@@ -369,8 +369,6 @@ class Jobs:
             was_untracked = closed.format < PROVENANCE_FORMAT or (old.result and old.result.untracked_draws)
             is_untracked = bool(was_untracked and taken.shards)
         check_labels(spec.labels or {}, (old and old.spec.labels) or {})
-        if not self._maps.current.all_know(spec):
-            raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         if spec.stop and spec.stop.baseline:
             try:
                 spec = await self._with_baseline(spec, spec.stop.baseline, owner)
@@ -380,7 +378,7 @@ class Jobs:
                     raise
                 spec = carried
         # While older nodes remain, the job takes only the reports that they can pool too.
-        stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
+        stored = StoredSpec.of(spec, min(FORMAT, max(self._maps.current.known_format, OLDEST_PEER_FORMAT)))
         count, now_ms = int(taken.shards), self._clock.wall_ns() // 10**6
         entry = Entry(
             job_id,
@@ -392,14 +390,14 @@ class Jobs:
             task_code,
             count,
         )
-        if spec.from_job and stored.format >= PROVENANCE_FORMAT:
+        if spec.from_job:
             entry = replace(
                 entry,
                 failed=failed.packed,
                 doubted=tuple(sorted(doubted)),
                 untracked_draws=is_untracked,
             )
-        if old and old.result and stored.format >= UNVOUCHED_FORMAT:
+        if old and old.result:
             entry = replace(entry, unvouched=sorted(taken.workers.intersection(old.result.unvouched_workers)))
         if old and old.result and old.result.task_versions:
             entry = replace(entry, versions=sorted(task_code))

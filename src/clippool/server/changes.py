@@ -51,7 +51,6 @@ class Surveyed(msgspec.Struct):
     map: PartitionMap | None  # if it is later than the caller's
     partitions: list[int]  # those in which it votes
     open: dict[int, int]  # by key, a number that changes whenever the job does
-    unlisted_s: float = 0  # a shipper of a release before 0.13 needs the field
     now_ms: int = 0  # by its clock. 0 from a release before 0.13
     run: int = 0  # changes whenever its process restarts
 

@@ -241,18 +241,6 @@ def _peek(
     return replace(explaining.peek(job_id, spec, pooled, now.age_s), **forecast(spec, reports, now)._asdict())
 
 
-def _waiting_for_scheduler(spec: Spec, fleet: FleetView) -> str | None:
-    if fleet.waiting_for:
-        return f"It waits for {fleet.waiting_for}."
-    if fleet.awaits_check:
-        return "It waits for a cross-check of a worker whose scores look wrong: see `clippool workers`."
-    if (name := fleet.awaited_limit) is None:
-        return None
-    if not name:
-        return f"It runs as many rollouts as its max_running of {spec.max_running:,} allows."
-    return f"It waits for the limit {name}, which is full or has never been set: see `clippool limits`."
-
-
 def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FLEET) -> Job:
     """The running job, from the `states` of a quorum of its replicas, or from none if it is new."""
     spec, counted, short, void, begun = entry.spec, ShardSet(), ShardSet(), ShardSet(), ShardSet()
@@ -314,7 +302,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
         if failed
         else ShardSet(),
         waiting_for=max((one.job_error for one in states), default="")
-        or _waiting_for_scheduler(spec, fleet)
+        or (fleet.waiting_for and f"It waits for {fleet.waiting_for}.")
         or explaining.waiting_for(spec, count, shares, note.map_ended, fleet.workers),
     )
     return replace(running(entry), progress=progress)

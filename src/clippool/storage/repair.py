@@ -13,7 +13,6 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -76,14 +75,10 @@ class Differing(msgspec.Struct):
 class FetchItems(msgspec.Struct, tag=2):
     kind: Kind
     keys: list[int]
-    takes_slices: bool = False
-    takes_blobs: bool = msgspec.field(default=False, name="takes_parcels")
-    remains: list[Remains] = []  # of the results that the asker cannot read. An earlier release ignores them
-    debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time. Likewise
-    granted_bytes: int | None = None  # the page ends with the value that passes this. Likewise
-    takes_outlines: bool = False  # likewise
-    takes_unproven: bool = False  # likewise
-    takes_early_last: bool = False  # it heeds `Outline.before_ns`, which releases before 0.14 do not
+    remains: list[Remains] = []  # of the results that the asker cannot read
+    debts_of: list[tuple[int, int]] = []  # jobs, by key and closing time
+    granted_bytes: int | None = None  # the page ends with the value that passes this
+    takes_outlines: bool = False
 
 
 class FetchParts(msgspec.Struct, tag=5):
@@ -119,7 +114,7 @@ class FetchedItems(msgspec.Struct):
     # Keys of late reports: it is being rebuilt, and may yet learn that some are lost. Release 0.7 needs that.
     unsure: list[int] = []
     restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
-    lost: list[LostResult] = []  # no holder can read them. An earlier release ignores that, and waits
+    lost: list[LostResult] = []  # no holder can read them
     debts: list[Debt] = []  # of the results in `items`, and of `FetchItems.debts_of`
     # For those of `broken` whose digest stands for several losses: each of those, in the same form.
     losses: list[tuple[int, int, int]] = []
@@ -274,15 +269,10 @@ class Repair:
         granted = min(request.granted_bytes or MAX_FETCHED_BYTES, MAX_FETCHED_BYTES)
         outlines = dict[int, Outline]()
         with _unless_disk_fails(), timing() as timings:
-            export = partial(self._archive.export, request.kind, request.keys, granted, restored)
-            items, done = await export(outlines if request.takes_outlines else None)
-            if not request.takes_early_last and any(one.before_ns for one in outlines.values()):
-                for spent in outlines, restored:
-                    spent.clear()
-                items, done = await export(None)
+            wanted = outlines if request.takes_outlines else None
+            items, done = await self._archive.export(request.kind, request.keys, granted, restored, wanted)
         lacking = set(request.keys[:done]) - {item[0] for item in items} - outlines.keys()
-        is_sliced = {"counted": request.takes_slices, "late": request.takes_blobs}.get(request.kind)
-        most = MAX_FETCHED_BYTES if is_sliced else math.inf
+        most = MAX_FETCHED_BYTES if request.kind in ("counted", "late") else math.inf
         made = items if request.kind == "late" else []  # from their chains, which may grow meanwhile
         blobs = {key: self.blobs.keep(packed) for key, _, packed in made if len(packed) > most}
         large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
@@ -293,7 +283,6 @@ class Repair:
         unproven = [one.key for one in voted if self._resemble_a_vote(one)]
         if request.kind == "results":
             coming -= {*filter(self.is_left_behind, coming), *(one.key for one in voted)}
-            coming.update(() if request.takes_unproven else unproven)
         has_more_later = not coming.isdisjoint(lacking)
         lost = list[LostResult]()
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
@@ -388,11 +377,11 @@ class Repair:
         grant = self._grants[kind]
         while at < len(keys):
             page = list(keys[at : at + grant.of(MAX_FETCHED_KEYS[kind])])
-            request = FetchItems(kind, page, takes_slices=True, takes_blobs=True, takes_outlines=not whole)
-            request.granted_bytes, request.takes_early_last = grant.of(MAX_FETCHED_BYTES), True
+            request = FetchItems(kind, page, takes_outlines=not whole)
+            request.granted_bytes = grant.of(MAX_FETCHED_BYTES)
             if kind == "results":
                 with _unless_disk_fails():
-                    request.remains, request.takes_unproven = await self._archive.remains_of(page), True
+                    request.remains = await self._archive.remains_of(page)
             body, stored = await asyncio.gather(
                 self._ask(donor, seal(request)),
                 self._absorb(kind, items, restored),

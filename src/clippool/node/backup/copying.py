@@ -602,7 +602,7 @@ def _by_replicas(
     """Less the jobs that must wait for an upgrade, which `summary` gets."""
     groups: dict[tuple[str, ...], list[CheckedJob]] = {}
     for saved in page:
-        if partition_map.known_format < OLDEST_PEER_FORMAT or not partition_map.all_know(saved.closed.spec):
+        if partition_map.known_format < OLDEST_PEER_FORMAT:
             summary.too_new.append(saved.closed.summary.id)
         else:
             groups.setdefault(_replicas_of(saved, partition_map), []).append(saved)

@@ -299,9 +299,7 @@ class Round:
             return
         promised, replica = list(self._holders.values()), self._replica
         try:
-            proposal = decide_redos(
-                self.job, self._names, promised, replica.rulings, replica.map.known_format
-            )
+            proposal = decide_redos(self.job, self._names, promised, replica.rulings)
         except Exception as error:
             self._set_back("redo", error, now)
         else:

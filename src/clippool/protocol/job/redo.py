@@ -29,7 +29,6 @@ from clippool.protocol.register import Proposal
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.protocol.reports.draws.sent import of_leaders
 from clippool.protocol.reports.draws.voiding import after_redos
-from clippool.protocol.reports.ended import COVERAGE_FORMAT, ENDED_FORMAT
 from clippool.protocol.reports.names import Names, distinct
 from clippool.protocol.reports.redone import fields_of, pack_ranges, paint, shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import losses_listed_in
@@ -61,9 +60,7 @@ class Holders(NamedTuple):
         return cls(has, worker)
 
 
-def decide_redos(
-    job: JobReplica, names: Names, promised: list[Holders], rulings: Rulings, known_format: int
-) -> Proposal:
+def decide_redos(job: JobReplica, names: Names, promised: list[Holders], rulings: Rulings) -> Proposal:
     """The waiting redo requests as one decision, with the same effect as deciding each in turn.
 
     The job's table has every report of the replicas that promised. A redone worker's saved report may have
@@ -130,8 +127,8 @@ def decide_redos(
                 reopened=pack_ranges(reopened),
                 lost=losses,
                 takes_ages=bool(job.spec.task),
-                ends=known_format >= ENDED_FORMAT and not job.spec.task,
-                keeps_coverage=known_format >= COVERAGE_FORMAT and not (job.spec.task or job.spec.stop),
+                ends=not job.spec.task,
+                keeps_coverage=not (job.spec.task or job.spec.stop),
             )
         )
         if job.table.draws.count > job.table.draws.sent_count:

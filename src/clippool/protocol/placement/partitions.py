@@ -12,7 +12,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from clippool.model.spec import FORMAT, Spec
+from clippool.model.spec import FORMAT
 
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
@@ -172,10 +172,6 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         """Whether any partition still needs a disk of this node."""
         slots = (slot for placement in self.placements for slot in placement.slots)
         return any(node in map(node_of, slot.keepers) for slot in slots)
-
-    def all_know(self, spec: Spec) -> bool:
-        """Whether every reducer can run this job."""
-        return self.known_format >= FORMAT or self.known_format >= spec.format
 
     def _next(self, **changes: Any) -> "PartitionMap":
         """The next version. The change that upgrades or drops the last old reducer raises the format.

@@ -26,9 +26,6 @@ from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import Flags, are_rollouts, shards_of_cells
 
-ENDED_FORMAT = 12  # an earlier release would keep these rows
-COVERAGE_FORMAT = 13  # an earlier release would drop more of them, and could not replay a close by its digest
-
 
 def why_token_ended(source: Source | None, redone: dict[int, int]) -> str:
     """Empty unless a job token sent it, and a redo has ended that. `redone` is as in `Outdated`."""

@@ -66,14 +66,12 @@ def by_rollout(layout: Layout, by_cell: NDArray[Any]) -> NDArray[Any]:
     return by_cell[layout.shards :].reshape(-1, layout.shards, layout.per_shard)
 
 
-def seen_in(layout: Layout, bitmaps: list[bytes], by_all: bool = False) -> Flags:
-    """By cell: whether any of these replicas has a row, or all have. Ranges that none has are left out."""
+def seen_in(layout: Layout, bitmaps: list[bytes]) -> Flags:
+    """By cell: whether any of these replicas has a row. Ranges that none has are left out."""
     bits = [np.unpackbits(np.frombuffer(one, np.uint8)).view(bool) for one in bitmaps]
     ends = layout.shards, layout.losses_from, layout.cells
     cells = next(end for end in ends if not any(one[end:].any() for one in bits))
-    seen: Flags = (np.logical_and if by_all else np.logical_or).reduce(
-        [padded(one, cells)[:cells] for one in bits]
-    )
+    seen: Flags = np.logical_or.reduce([padded(one, cells)[:cells] for one in bits])
     return seen
 
 
