@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 import clippool
+from benchmarks.folding import CountedDraw, fold
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
-from clippool.model.folding import CountedDraw, fold
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import Metric, Spec, key_of
 from clippool.pooling.provenances import column_of

@@ -4,8 +4,8 @@ import msgspec
 import numpy as np
 
 from benchmarks.compare import final_job
+from benchmarks.folding import CountedDraw, fold
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
-from clippool.model.folding import CountedDraw, fold
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import Metric, Spec, key_of
 from clippool.pooling.provenances import column_of

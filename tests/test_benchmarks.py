@@ -82,6 +82,7 @@ NOT_RUN = {
     "crowd": "it needs root, for an address that is not a loopback one",
     "public_results": "it needs published results, which the repository does not hold",
     "scaling": "it needs six cores for its nodes alone",
+    "folding": "it is a library for other benchmarks",
     "sweeps": "it is a library for other benchmarks",
 }
 

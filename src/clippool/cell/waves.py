@@ -50,7 +50,7 @@ class Death(NamedTuple):
 
     @classmethod
     def after(cls, heard_at: float, quiet_s: float, zone: str = "", was_idle: bool = False) -> "Death":
-        """`quiet_s` is as in a `Beat`, or 0 if it is not known."""
+        """`quiet_s` is half the time between its worker's frames, or 0 if it is not known."""
         return cls(heard_at, heard_at + min(2 * (quiet_s or math.inf) + JITTER_S, MAX_BEAT_S), zone, was_idle)
 
 

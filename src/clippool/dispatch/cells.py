@@ -1,4 +1,4 @@
-"""This reducer's part in scheduling by cells: its gate, and a leader for each task that hashes to it."""
+"""This reducer's part in scheduling: its gate, and a leader for each task that hashes to it."""
 
 import asyncio
 import logging

@@ -48,9 +48,9 @@ class ReportedRollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
     lost: tuple[LostDraw, ...] | None = None
     is_pending: bool = False  # it has no outcome yet, and this only records its `lost`
     sample: int = 0  # `key_of` the name of its shard's task
-    team: str | None = None  # its worker's, or "" for a shared worker. Only a scheduler may say
-    token: str = ""  # the name of the token that sent it. Only a scheduler may say
-    # As in `Provenance`, and only a scheduler may say. A pending list that has it takes ages away from a
+    team: str | None = None  # its worker's, or "" for a shared worker. No sender may say
+    token: str = ""  # the name of the token that sent it. No sender may say
+    # As in `Provenance`, and no sender may say. A pending list that has it takes ages away from a
     # saved rollout's own list, and ranks by its `attempt`.
     dealt_to: tuple[str, str] | None = None
 

@@ -548,7 +548,7 @@ class Extension(Message, tag=29):
 
 
 class Letters(Message, tag=220):
-    """From one reducer's parts of schedulers to another's. Format 8."""
+    """Between a gate and a task's leader, or a limit's keeper. See `dispatch.relayed`."""
 
     frame: bytes
 

@@ -4,7 +4,7 @@ A redo of a worker voids its single rollouts, and leaves the other workers' roll
 that is named, or whose whole report is voided, loses all of its rollouts and pending losses too.
 
 A shard that loses a rollout and has no whole report is *reopened*: it takes none of an earlier generation,
-which could bring the void scores back and would win over their reruns. With a task, tickets see to that.
+which could bring the void scores back and would win over their reruns. A job with a task takes none.
 So is one whose void whole report had only been kept beside a rerun, which stays. See `reports.ended`.
 
 Which draws a redo voids follows from its shards and workers. See `draws.voiding`.

@@ -1,4 +1,4 @@
-"""The rollouts that count in a job, as a team reads them and as a new scheduler needs them."""
+"""The rollouts that count in a job, as a team reads them."""
 
 from bisect import bisect_left
 from collections.abc import Mapping

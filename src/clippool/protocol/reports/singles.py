@@ -116,7 +116,7 @@ def arrived_in(layout: Layout, seen: Flags) -> float:
 def sizes_of(spec: Spec, are_known: Flags, as_before_0_13: bool = False) -> Ints:
     """Each shard's rollouts: those of the plan, or else all up to the last one that anything is known of.
 
-    Our scheduler saves a whole report for a shard that ends early, so its other shards have the most.
+    In a job with a task, a shard that ends early has a summary or a whole report. The others have the most.
     """
     if size := spec.most_rollouts if spec.task and not as_before_0_13 else spec.planned_rollouts:
         return np.full(len(are_known), size)
@@ -209,7 +209,7 @@ def losses_of(
 def losses_in(spec: Spec, ranges: Ranges, names: Mapping[int, Source], lists: Lists, places: Ints) -> Losses:
     """A rollout's own list of lost draws is believed. Without one, the last that was pending applies.
 
-    Only a scheduler can change an own list, as `ReportedRollout.dealt_to` says.
+    Only a pending list with a `dealt_to` changes an own list, as `ReportedRollout.dealt_to` says.
     As with reports, a `seeded` job with no task loses nothing by a rerun, unless the scores differ.
     """
     layout, rows = Layout.of(spec), ranges.scores

@@ -1,4 +1,4 @@
-"""Folds the draws that count for one shard into its report."""
+"""Folds one shard's draws into a whole report, for the simulated jobs of `sweeps` and `awkward`."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
