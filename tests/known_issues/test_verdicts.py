@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from benchmarks import shared_shards
+from benchmarks.cell_evidence import LARGE_SHARDS
 from benchmarks.lost_draws import World, measure
 from clippool.model.causes import SUSPICIONS
 from clippool.pooling.killers import may_have_killed
@@ -86,3 +87,8 @@ def test_waves_that_take_stand_ins_at_any_age_leave_no_draw_unknown():
     ages = np.random.default_rng(0).uniform(5, 40, 26)
     lost = np.full(26, SUSPICIONS.index("early"))
     assert not may_have_killed(lost, np.arange(26) // 2, ages, np.zeros(26, bool), 1000).any()
+
+
+@known("a suspect is checked only once a job has ended, and a few shards raise no suspicion before")
+def test_a_broken_generator_of_a_few_large_shards_is_convicted_after_two():
+    assert LARGE_SHARDS.run(200).delay <= 200
