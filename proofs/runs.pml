@@ -7,6 +7,7 @@
 
 #define ROLLOUTS 3
 #define WINDOW 2
+#define REQUIRE(name, holds) name = (holds); assert(name)
 
 byte granted, ended, saved_grants, saved_ends; /* the leader's: so many rollouts have come that far */
 bool is_broken;
@@ -39,13 +40,13 @@ init {
     :: d_step {
         reach < saved_grants || forgotten < saved_ends -> reach = saved_grants; forgotten = saved_ends;
         if
-        :: IS_LEFT -> is_closed = true; assert(is_broken || scored == ROLLOUTS || call_outlasts_its_wait)
+        :: IS_LEFT -> is_closed = true; REQUIRE(call_outlasts_its_wait, is_broken || scored == ROLLOUTS)
         :: else
         fi
     }
-    :: d_step { !is_closed && begun == scored && MAY_BEGIN -> begun++; assert(begun <= saved_grants || nothing_begins_unsaved) }
+    :: d_step { !is_closed && begun == scored && MAY_BEGIN -> begun++; REQUIRE(nothing_begins_unsaved, begun <= saved_grants) }
     :: d_step { scored < begun -> scored++ }
     :: timeout -> break
     od;
-    assert(!reach || is_closed || scored == ROLLOUTS || slot_is_freed)
+    REQUIRE(slot_is_freed, !reach || is_closed || scored == ROLLOUTS)
 }
