@@ -261,3 +261,23 @@ def test_a_worker_says_at_once_that_it_drains():
     world.machine.drain(world.now)
     world.run(0.1)
     assert world.leader.leaving == Leaving.SOON
+
+
+def test_a_draw_that_starts_while_its_stop_is_on_the_way_has_no_negative_length():
+    """A leader reads no frame that has one, and every later session would tell of it again."""
+    world = World(scoring(lambda: 100), concurrency=1, seats=2)
+    _, second = world.leader.add(2)
+    world.run(2)
+    worker, obey = world.worker, world.worker._obey
+
+    def start_it_first(instruction, now):
+        if instruction.orders.stops:
+            process = worker._processes[instruction.process]
+            process.slots = 2
+            worker._fill(process, now + 1e-4)
+        obey(instruction, now + 2e-4)
+
+    worker._obey = start_it_first
+    world.leader.order(Do.STOP, second)
+    world.run(3)
+    assert len(worker.begun) == 2 and (second.outcome, second.seconds) == ("STOPPED", 0)

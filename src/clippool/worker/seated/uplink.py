@@ -136,8 +136,10 @@ class Uplink:
         later: dict[int, Draw] = {}
         for seat, draw in self.untold.items() if self.leader else ():
             end, started_at = draw.end, draw.started_at
-            if end and draw.length_s is None:  # no less than an age that a frame has implied
-                draw.length_s = 0.0 if started_at is None else max(end.at, self._clock_s) - started_at
+            if end and draw.length_s is None:
+                # No less than an age that a frame has implied. A stop may be dated before the start.
+                ended_at = max(end.at, self._clock_s)
+                draw.length_s = 0.0 if started_at is None else max(ended_at - started_at, 0.0)
             if end and draw.tell_at <= now:
                 if len(text) + 8 * len(scores) + EVENT.size * len(ends) > _ROOM_BYTES:
                     clock_s = now if self._clock_s == -math.inf else self._clock_s
