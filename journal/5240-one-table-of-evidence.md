@@ -30,6 +30,8 @@ On 0.15's fleet and seeds (`cell_evidence power 8 200`). Each cell has now, and 
 The last row is worse: its check begins only when the job ends. A fleet of 16, 128 and 8 slots is weak too, with 7 of 8 after 828 s, since thinning leaves few shards with two workers. 0.15 was not run on that one.
 Most of the time is the wait for ripeness. A shorter wait would hide the passes of hard tasks, where those are slow and rare.
 
+On eight kinds of sound fleet, 326,000 draws brought no conviction and no replay, and at most 8.1 of the 18 that convict (`cell_evidence sound 2 200`).
+
 ## What failed
 
 | Tried | What happened |
@@ -54,12 +56,13 @@ On 0.15's fleets and seeds (`cell_draws`), now and then 0.15. Rows with a star w
 | With generators | 0.00, +0.02 | 1.00, 1.00 | 1.19, 1.26 | 1.8%, 5.1% |
 | A new fleet, 300 x 1 * | +0.04, +0.07 | 1.05, 1.05 | 1.05, 1.16 | 10.8%, 10.9% |
 | 20 x 20 * | +0.15 ± 0.10, -0.10 ± 0.09 | 1.00, 1.00 | 1.06, 1.08 | 10.3%, 12.0% |
-| Waves, single rollouts * | +0.18 ± 0.08, +0.09 ± 0.06 | 1.06, 1.07 | **1.19**, 1.02 | 1.4%, 1.3% |
+| Waves, single rollouts | +0.12 ± 0.07, +0.09 ± 0.06 | 1.05, 1.07 | **1.11**, 1.02 | 1.5%, 1.3% |
+| Waves, heavy tails | +0.02, +0.01 | 1.31, 1.35 | **0.89**, 0.74 | 1.5%, 1.4% |
 | Waves, three groups * | +0.10, -0.04 | 1.09, 1.13 | 1.14, 1.10 | 1.4%, 1.5% |
 | Waves, Zipf sizes * | -0.02, +0.12 | 1.12, 1.16 | 1.07, 1.05 | 0.9%, 1.6% |
 
 - 5041's 2.05 was of another fleet than 0.15's 1.41. On the same one, a small fleet now needs 9 of evidence for 12. The extra rollouts there are stopped draws, which 0.15 waited for, and trials.
-- A small fleet beats 50 times in a draw's length, so fewer scores die with their workers. A worker that had notice is given up after 2.5 s. The rows of waves were measured before that lease.
+- A small fleet beats 50 times in a draw's length, so fewer scores die with their workers. A worker that had notice is given up after 2.5 s. Before that lease, the row of single rollouts took 1.19.
 - "6.9% for a small job" has a floor of 6.4%, the slow workers' first draws. 0.15 took 6.4%, and the scheduler takes 6.8%.
 - A worker that runs most draws sets the hazard. It is now left out once the rest end far more than their share. With 128 slots beside two of 4, it is found in the first job, which takes 15 to 17 s.
 - With ten workers 5 times slow, they were found one by one, and each looked harmless to stop. Three runs of six were off by 0.5 to 0.9. The odd and the stopped ones now count together, and one run of six is.
