@@ -80,3 +80,12 @@ def test_a_job_whose_rule_raises_is_dealt_whole(monkeypatch):
     job = world.submit(2000, 1, stop=Goal(half_width=0.3))
     world.finish(most_s=12)
     assert len(job.counted()) == 2000
+
+
+def test_a_new_leader_goes_on_past_whole_looks_that_the_replicas_left_open():
+    """The first look seems to meet the goal, and nothing of the second is left to run."""
+    world, job = world_with_goal(0.1)
+    world.until(lambda: len(job.counted()) == 2 * 150)
+    world.new_leader()
+    world.run(5)
+    assert len(job.counted()) >= 2 * 225

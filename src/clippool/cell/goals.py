@@ -70,7 +70,8 @@ def _advance(state: State, job: int, looks: Looks, now: float) -> None:
     if looks.is_met and (is_overdue or not awaited) and jobs.spec[job].close != "hold":
         pooling_s = CLOSING_READINGS * REST_S_PER_SHARD * looks.deal_to
         looks.closes_by = min(looks.closes_by, now + CLOSING_S + 2 * state.journal.save_s + pooling_s)
-    if now > looks.closes_by or (is_overdue and not looks.is_met):
+    has_run = left == looks.beyond[looks.deal_to]  # as it may have before the job was read
+    if now > looks.closes_by or ((is_overdue or has_run) and not looks.is_met):
         looks.deal_to, looks.overdue = waiting.look_after(looks.sizes, looks.deal_to), awaited * is_few
         looks.changed_at, looks.closes_by, looks.is_met = now, math.inf, False
 
