@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 import clippool
-from clippool.model.provenance import RETRIED, Provenance, source_key, workers_of
+from clippool.model.provenance import RETRIED, Provenance, source_key
 from clippool.pooling.provenances import column_of
 from clippool.protocol.reports.reruns import have_failed
 from clippool.protocol.reports.values import CONFLICTING, Closed, Entry
@@ -168,17 +168,11 @@ def _headline(spec):
 def _check_choice(story, counted):
     """Of a shard's saved reports, the lowest attempt that is not outdated counts. Conflicts are flagged."""
     values = defaultdict(set)
-    requests = (story.redo_requests.get(redone.request) for redone in story.redone)
-    redone_in = {worker: at for at, asked in enumerate(requests, 1) for worker in (asked[1] if asked else ())}
-
-    def last_redo_of(source):
-        return max(redone_in.get(worker, 0) for worker in workers_of(source))
-
     for report in story.standing(story.closed_at):
         values[report.shard].add(report.values)
         _, attempt, generation, *_, source = counted[report.shard]
-        rank = generation < last_redo_of(source), attempt
-        its_rank = report.generation < last_redo_of(report.source), report.attempt
+        rank = story.is_outdated(generation, source), attempt
+        its_rank = story.is_outdated(report.generation, report.source), report.attempt
         require(rank <= its_rank, "wrong report", story, f"beats {report}")
     for shard, seen in values.items():
         is_flagged = (

@@ -125,7 +125,7 @@ class Disk:
     """What one reducer has durably stored."""
 
     segments: dict = field(default_factory=dict)  # each a list of blocks, each a list of records
-    damaged: set = field(default_factory=set)  # segments with a bad block before a good one
+    damaged: set = field(default_factory=set)  # segments with a bad block that was not the log's last
     archive: ArchiveDisk = field(default_factory=ArchiveDisk)
 
     @property

@@ -381,7 +381,7 @@ class Faults:
         await self._lose_disks("corrupt disk", [machine], lambda _, disk: self._corrupt(machine, disk))
 
     def _corrupt(self, machine, disk):
-        """A bad block at a segment's end looks like a torn write."""
+        """Only a bad block at the log's end looks like a torn write, as in `FileLog`."""
         random = self._random
         if random.random() < 0.3 and any(
             data for f in disk.archive.folders.values() for data in f.files.values()
@@ -391,9 +391,9 @@ class Faults:
         elif numbers := [number for number, blocks in disk.segments.items() if blocks]:
             number = random.choice((numbers[-1], random.choice(numbers)))
             at = random.randrange(len(disk.segments[number]))
-            del disk.segments[number][at]
-            if at < len(disk.segments[number]):
+            if (number, at + 1) != disk.end:
                 disk.damaged.add(number)
+            del disk.segments[number][at]
         return disk
 
     async def two_empty_disks(self, _):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from clippool.model.provenance import worker_of
 from clippool.protocol.consensus import proposer as proposing
+from clippool.protocol.consensus import taking_over
 from clippool.protocol.consensus.proposer import Proposer
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
@@ -247,3 +248,8 @@ def drops_late_reports(real, state, late):
 @planted(process, "replay", "sound disk distrusted")
 def takes_every_log_for_damaged(real, *args):
     return real(*args)[0], {partition << PARTITION_SHIFT for partition in range(PARTITIONS)}
+
+
+@planted(taking_over, "_with_outdated_marked", "wrong report")
+def inherits_an_outdated_report_unmarked(real, reports, outdated):
+    return reports

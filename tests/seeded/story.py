@@ -5,6 +5,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from clippool.model.provenance import Provenance, workers_of
 from clippool.model.spec import key_of
 from clippool.model.submission import Submission
@@ -116,7 +118,21 @@ class Story:
         """Every report that the job may have: its own, and those that from_job may take over."""
         own = [report for reports in self.sent.values() for report in reports if report.is_valid]
         older = self.forerunner.candidates() if self.forerunner else []
-        return own + [report._replace(generation=0) for report in older if self.would_take(report)]
+        return own + [self.forerunner.handed_on(report) for report in older if self.would_take(report)]
+
+    def is_outdated(self, generation, source):
+        """Whether a report comes last: it is from before its worker's redo, here or in a forerunner."""
+        named = {name for one in self.redone[generation:] for name in self.redo_requests[one.request][1]}
+        return not named.isdisjoint(workers_of(source)) or (
+            isinstance(source, Provenance) and source.is_outdated
+        )
+
+    def handed_on(self, report):
+        """As a from_job has it. That job has none of these redos, so an outdated report says that it is."""
+        if self.is_outdated(report.generation, report.source):
+            source = report.provenance or Provenance(report.worker)
+            report = report._replace(provenance=replace(source, is_outdated=True))
+        return report._replace(generation=0)
 
     def failed(self, *, surely):
         """The shards that had a failure, here or in a forerunner."""

@@ -157,6 +157,25 @@ def test_damage_before_the_tail_is_noticed_and_the_rest_is_kept(tmp_path):
     assert replay(tmp_path) == ([b"one", b"two", b"four"], False)
 
 
+@pytest.mark.parametrize("same_run", [False, True])
+def test_an_earlier_segment_that_is_blank_from_any_sector_on_is_no_torn_tail(tmp_path, same_run):
+    """The log's end is where a witness saw it, so only the segments can show this loss."""
+    groups = [[noise(1200, n)] for n in range(6)]
+    for run in [groups] if same_run else [groups[:1], groups[1:2], groups[2:]]:
+        write(tmp_path / "log", run)
+    found = {path: path.read_bytes() for path in sorted((tmp_path / "log").glob("*.log"))}
+    written, cases = [path for path, data in found.items() if any(data)], 0
+    for spoiled in written[:-1]:
+        for start in range(0, len(found[spoiled].rstrip(b"\0")), blocks.SECTOR_BYTES):
+            (folder := tmp_path / str(cases := cases + 1)).mkdir()
+            for path, data in found.items():
+                (folder / path.name).write_bytes(
+                    data[:start].ljust(len(data), b"\0") if path == spoiled else data
+                )
+            assert not replay(folder)[1], (spoiled.name, start)
+    assert cases >= 6
+
+
 def test_damage_at_the_end_of_a_full_segment_is_no_torn_tail(tmp_path):
     write(tmp_path, [[b"aaa" + noise(3000)], [noise(3000)]])
     first = min(tmp_path.glob("*.log"))
