@@ -10,7 +10,7 @@ TASK = "tests.security.working:run"
 
 
 def run(shard):
-    return [1] * shard.rollouts
+    return [1 for _ in shard.rollout_seeds]
 
 
 @contextmanager
