@@ -132,12 +132,14 @@ def test_explain_takes_a_tasks_name_and_shows_its_rollouts(begun, cluster):
 
 
 GATED = """
-import time, clippool
+import itertools, time, clippool
+
+calls = itertools.count()
 
 @clippool.rollout
 def run(rollout):
     rollout.set_uri(f"https://logs/{rollout.index}")
-    time.sleep(600 * rollout.index)
+    time.sleep(600 * next(calls))
     return 1
 """
 
@@ -153,9 +155,11 @@ def test_explain_says_where_a_rollout_runs_and_has_the_link_that_a_worker_gave(
             eventually(
                 lambda: (told := job.explain(0)).rollouts and any(one.seconds > 0.3 for one in told.running)
             )
-            assert [(one.rollout, one.worker) for one in job.explain(0).running] == [(1, name)]
+            told = job.explain(0)
+            (ended,) = (one.rollout for one in told.rollouts)
+            assert [(one.rollout, one.worker) for one in told.running] == [(1 - ended, name)]
             printed = run("explain", name, 0, env=cluster.env())[1]
-            assert f"rollout 1 on {name} for " in printed and "https://logs/0" in printed
+            assert f"rollout {1 - ended} on {name} for " in printed and f"https://logs/{ended}" in printed
         finally:
             job.cancel()
             worker.terminate()
