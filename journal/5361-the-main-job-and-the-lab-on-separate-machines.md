@@ -13,3 +13,43 @@ The smallest cluster for the first is three nodes of four cores and five machine
 The first lab showed stalls, and its load was short of cores. So a third question went to one machine of 32 cores, which is how the targets are stated (three nodes on 12 cores):
 
 3. With those stalls fixed, what holds back the whole lab's latency, and what do its nodes spend their time on?
+
+## The main job at full size
+
+200 jobs of 2,000 x 20 rollouts ran on 600 real workers of 256 slots, six of them 20 times slow. The nodes had TLS.
+At about 280 s the leader's node was cut off and lost power, and it stayed down. This is one run, made before shard functions and the table of evidence landed.
+
+All 200 results were right, with a bias of -0.01 standard errors and no extra rollouts. The run took **480 s**, and the mean job took 0.99 of its ideal.
+The limit is the ideal schedule, which has no delays and uses only the sound slots. It draws its own lengths, so its last job varies from 490 to 530 s.
+
+| Seconds, as half, 90% and last | Now, on three nodes | 0.15 on nine, with a zone lost | Ideal |
+|---|---|---|---|
+| A worker starts its first rollout | 1, 1, 1 | 1, 1, 1 | 0 |
+| A worker starts its last | 416, 416, 416 | 545, 545, 559 | About 420 |
+| A worker ends its last | 453, 466, 480 | | |
+| The team holds a result | 284, 446, 480 | 387, 509, 604 | 285, 447, 503 |
+| From the last counted rollout to the result, in jobs that gave up no draw (12 here) | 0.13, 0.22, 0.49 | 0.55, 10, 26 | 0.003 |
+| The same in the others (188 here), which also wait for draws to be overdue | 1.8, 4.9, 8.2 | 3.3, 12, 21 | |
+
+| Until the queue ran out | Now | 0.15 | The limit |
+|---|---|---|---|
+| Scores a second | 18,890 | | |
+| Sound slots that ran | 100% | 85% | 100% |
+| The nodes' CPU for a rollout | 87 µs | 1,060 µs | 15 |
+| The workers' CPU for a rollout | 565 µs | About 1,500 | |
+| A node computes, and is in the kernel, in cores of its four | 0.35 to 0.59, and about 0.1 | | |
+| A node is idle | 69 to 75% | | |
+| The leader, in cores | 0.40 | | |
+| Disks are busy | 7 to 10% | 20% | |
+| The workers' machines are idle | 61 to 70% | 3 to 31% | |
+
+- **The nodes mostly wait, and the slots never do.** So the job's time is now its rollouts' own.
+- **The tail,** from 446 to 480 s, comes after the queue ran out at 416 s. Only draws that had started were left.
+- **The takeover** cut one second's starts from about 19,000 to 12,939. The next second had 24,166.
+
+## The lab
+
+Each run has `--seed 41 --hold-s 300`, and loses a zone in the middle of the hold. [5362](5362-a-conviction-stalled-the-lab.md) has the runs between these.
+
+The first run was on the separate machines. All 3,707 jobs were final and exact. Bias was +0.06 and -0.11, 98% of intervals covered, their widths were 1.09 and 1.17, the time 1.06, and extra rollouts 1.3%.
+But it held only 17,983 scores a second, with a p99 of 33 s and 3.8 cores, and its load failed its gate. One worker was banned by hand at 716 s, to time a ban.
