@@ -62,3 +62,25 @@ def test_under_any_faults_each_draw_that_began_is_counted_or_listed(seed):
     world.run(10)
     state = world.cell._state
     assert world.loss or not (state.runs.count or state.jobs.busy.any())
+
+
+def stall_once(agent, position):
+    """Its first call to get so far never reads the next seed."""
+    go_on, stalled = agent.virtual._go_on, []
+
+    def stall(process, call, now):
+        if call.position == position and not stalled:
+            stalled.append(call)
+        if call not in stalled:
+            go_on(process, call, now)
+
+    agent.virtual._go_on = stall
+
+
+def test_a_call_that_hangs_between_rollouts_is_stopped_though_its_worker_keeps_calling_again():
+    world = Agents([1], "generator", lambda *_: (1, 0.1), turn_s=0.1)
+    stall_once(agent := world.workers[0], 2)
+    for at_s in range(20, 200, 20):
+        world.after(at_s, agent.call_again)
+    job = world.submit(1, 5)
+    assert world.until(lambda: job.over_at, 200) < 75 and len(job.counted()) == 5

@@ -14,7 +14,7 @@ from clippool.wire.fleet import Do
 
 _FROM_TABLE = (
     *("generation", "group", "rerun", "failures", "deaths", "has_failed"),
-    *("is_recorded", "family", "is_follower"),
+    *("is_recorded", "family", "is_follower", "at"),
 )
 
 
