@@ -120,3 +120,15 @@ def test_a_slow_worker_runs_a_job_that_no_other_may():
     assert world.finish(world.submit(4, 1, without_workers=["w0", "w1", "w2"]), most_s=30) and standings(
         world
     ) == {"w3": "slow"}
+
+
+def test_first_scores_that_are_yet_to_be_timed_do_not_vouch_for_an_instant_worker():
+    for seed in range(25):  # in some, they are heard in the turn of a review
+        world = World(lambda *_, s=0.05 + seed / 100: Run(s), seed, is_checked=False, turn_s=0.05)
+        world.fleet(3, 1)
+        world.worker(1, "instant", task=lambda held, random: Run(0.001))
+        world.run(2)
+        world.submit(40, 5)
+        for _ in range(30):
+            world.step()
+            assert not world.cell._state.workers.is_vouched_for.any()

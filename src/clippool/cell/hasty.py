@@ -127,7 +127,7 @@ def review(state: State, running: Running) -> None:
         )
         np.maximum.at(oldest_s, running.worker[at], running.age_s[at].astype(float))
         # One that has lately scored in this job is as quick as its record. Another may be as slow as any.
-        has_scored = (workers.last_job == last) & (workers.scored > 0)
+        has_scored = (workers.last_job == last) & (workers.counted > 0)  # which `usual_s` has taken in
         seen = where((has_scored | (oldest_s > 0)) & are_sound(state))
         if len(seen) < 2:
             continue
