@@ -523,3 +523,15 @@ def test_under_the_policy_none_a_banned_workers_shard_waits_until_its_call_has_s
     assert shards and shards.isdisjoint(one.shard for one in world.starts[since:] if one.worker is not banned)
     banned.is_cut_off = False
     assert world.finish() < 15 and counted_workers(world, job) == {1, 2}
+
+
+def test_a_suspect_whose_replays_all_match_those_of_its_controls_is_soon_cleared():
+    def run_of(worker, held, random):
+        if held.draw >= FIRST_REPLAY:  # as a task that honours its seeds
+            return Random(f"{held.brief.seed} {held.rollout}").random(), 1.5
+        return (0, 0.5) if worker == 2 else (random.random(), 1.5)
+
+    world = fleet_of([8] * 3, run_of, "generator")
+    job = world.submit(32, 5)
+    world.until(lambda: "cross-check" in (world.cell.waiting_for(job.token) or ""), 100)
+    assert world.finish() < 30 and not world.convictions

@@ -19,6 +19,7 @@ CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet o
 # The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
 SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 2.0  # the last is taken off for a worker with no record yet
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
+MATCHED_SETS = 32  # or has always scored just as its controls, as with honoured seeds. No bet loses on a tie
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
 BUDGET, MAX_CREDIT = 0.005, 1_000  # replays for each draw that counts, and how many may be saved up or owed
@@ -142,4 +143,5 @@ class Checks:
             accounts.credit(np.array([one]), np.array([page]), sums[one] - accounts.evidence[one, page])
             replays.won.pop(own if one == account else one, None)
         may_pay = replays.sets < MAX_SETS and self._credit > -MAX_CREDIT and not replays.unscored
-        return may_pay and levels[account] > first_level - CLEARED
+        is_cleared = levels[account] <= first_level - CLEARED or replays.matched >= MATCHED_SETS
+        return may_pay and not is_cleared

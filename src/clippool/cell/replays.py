@@ -52,6 +52,7 @@ class Replays:
     is_probation: bool
     sets: int = 0
     tied: int = 0  # sets, in batches whose scores were all the same
+    matched: float = 0  # sets that each had one score, in batches whose scores varied. NaN once one has not
     unscored: int = 0  # batches in a row in which the tested worker gave no score
     won: dict[int, Array] = field(default_factory=dict)  # by account, as `ranks.winnings`
 
@@ -178,6 +179,8 @@ class Replays:
         # With the same seed a mended worker may score just like its controls, and must lose by that.
         block = np.unique(first, return_inverse=True)[1] * (not self.is_probation)
         self.tied += len(self._firsts) * bool(np.ptp(values) == 0)
+        is_matched = np.ptp(values.reshape(-1, 1 + CONTROLS), axis=1).max() == 0
+        self.matched += len(self._firsts) * bool(np.ptp(values)) if is_matched else math.nan
         won = ranks.winnings(block, values, least + 0.0 * block, most + 0.0 * block, whose, len(accounts))
         for account, own in zip(accounts.tolist(), won, strict=True):
             self.won[account] = self.won.get(account, 0) + own
