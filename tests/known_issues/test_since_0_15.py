@@ -1,42 +1,17 @@
 """Limits that the scheduler of release 0.15 met. The README's known issues describe each."""
 
-import asyncio
 from random import Random
 
 import pytest
 
-from clippool.cell.cell import Cell
-from clippool.reducer import contained
 from tests.cell.evaluations import Evaluation
 from tests.cell.scripts import Script
 from tests.cell.test_first_draws import fleet
 from tests.cell.test_own_scores import weak_worker_beside
 from tests.cell.test_truth import runs_of
 from tests.known_issues.test_bounds import known
-from tests.reducer.staging import run
-from tests.reducer.test_leaders import TASK, Loads, open_jobs, submit
 
 pytestmark = pytest.mark.slow
-
-
-@known("a task's jobs share their leader's columns, so any error restarts that leader")
-def test_an_error_in_one_job_holds_up_no_other_job_of_its_task(monkeypatch):
-    def add(cell, job, now):
-        if job.id == "job2":
-            raise TypeError("planted")
-        real(cell, job, now)
-
-    async def scenario(world):
-        await open_jobs(world, loads, 1)
-        await submit(world, [2])
-        await asyncio.sleep(10)
-        found = (one.reducer.cells.leaders.get(TASK) for one in world.processes.values())
-        assert any(one and one.jobs.token_of("job1") is not None for one in found)
-
-    monkeypatch.delenv(contained.STOP_ON_ERROR)
-    loads, real = Loads(monkeypatch), Cell.add
-    monkeypatch.setattr(Cell, "add", add)
-    run(scenario)
 
 
 @known("a quick worker is held to its share of all jobs together, and not of each")

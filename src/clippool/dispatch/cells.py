@@ -17,6 +17,7 @@ from clippool.dispatch.loans import Allowance, Demand
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.pieces import Pieces
 from clippool.dispatch.port import FleetView, SchedulingPort
+from clippool.dispatch.quarantine import Quarantine
 from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
 from clippool.model.backlog import Backlog
 from clippool.model.errors import Unavailable
@@ -53,6 +54,7 @@ class Cells(Operators):
         self._pieces = Pieces(self.gate)
         self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
         self._failed: set[str] = set()
+        self._quarantines: dict[str, Quarantine] = {}  # by task
         port.verdicts.on_change = self._on_verdicts
         port.listen(self)
 
@@ -62,7 +64,8 @@ class Cells(Operators):
     def _leader_of(self, task: str) -> Leader | None:
         """Others may see a task move here first. Until this reducer does, its cell loads nothing."""
         if task not in self.leaders and task not in self._failed:
-            leader = self.leaders[task] = Leader(task, self._reducer, self._port, partial(self._fail, task))
+            on_failed, aside = partial(self._fail, task), self._quarantines.setdefault(task, Quarantine())
+            leader = self.leaders[task] = Leader(task, self._reducer, self._port, on_failed, aside)
             if self._is_here(task):
                 leader.jobs.begin()
             else:
@@ -71,6 +74,7 @@ class Cells(Operators):
         return self.leaders.get(task)
 
     def _drop(self, task: str) -> None:
+        self._quarantines.pop(task, None)
         self._early.pop(task, None)
         if leader := self.leaders.pop(task, None):
             if leader.jobs:
@@ -82,7 +86,11 @@ class Cells(Operators):
             self._failed.discard(task)
             self._port.note_forgotten()
 
+        quarantine = self._quarantines[task]
+        if leader := self.leaders.get(task):  # unless it failed as it was made
+            quarantine.on_failed(leader.jobs.ids(), leader.jobs.adding, self._port.now())
         self._drop(task)
+        self._quarantines[task] = quarantine
         self._failed.add(task)
         asyncio.get_running_loop().call_later(RESTART_AFTER_S, restart)
 
@@ -94,6 +102,8 @@ class Cells(Operators):
                 is_idle = not leader.jobs and now - leader.heard_at > RETIRE_AFTER_S
                 if is_idle or now - self._early.get(task, now) > UPKEEP_S:
                     self._drop(task)
+                else:
+                    leader.jobs.resume(self._quarantines[task].review(leader.jobs.is_loading, now))
 
     def _on_verdicts(self) -> None:
         for leader in list(self.leaders.values()):
@@ -109,6 +119,8 @@ class Cells(Operators):
     def on_closed(self, job: str) -> None:
         for leader in list(self.leaders.values()):
             leader.jobs.on_closed(job)
+        for quarantine in self._quarantines.values():
+            quarantine.on_closed(job)
 
     def on_moved(self) -> None:
         for task, leader in list(self.leaders.items()):
@@ -152,7 +164,9 @@ class Cells(Operators):
             return encode([status for leader in here for status in leader.cell.statuses(now)])
         leader = self.leaders.get(question.task)
         if not leader or (token := leader.jobs.token_of(question.job)) is None:
-            return encode(None if question.is_of_backlog else FleetView())
+            quarantine = self._quarantines.get(question.task)
+            view = FleetView(waiting_for=quarantine.waiting_for(question.job) if quarantine else None)
+            return encode(None if question.is_of_backlog else view)
         cell = leader.cell
         if question.is_of_backlog:
             return encode(cell.backlog(token, now))

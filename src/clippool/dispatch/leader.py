@@ -7,7 +7,7 @@ and only let the cell see time pass.
 import asyncio
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import partial
 
 import numpy as np
@@ -34,14 +34,19 @@ MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
 class Leader:
     def __init__(
-        self, task: str, reducer: Reducer, port: SchedulingPort, on_failed: Callable[[], None]
+        self,
+        task: str,
+        reducer: Reducer,
+        port: SchedulingPort,
+        on_failed: Callable[[], None],
+        aside: Container[str],
     ) -> None:
-        """After a bug in the cell it calls `on_failed`, which must `close` it."""
+        """After a bug in the cell it calls `on_failed`, which must `close` it. It loads no job in `aside`."""
         self._task, self._port, self._on_failed = task, port, on_failed
         self._loop = asyncio.get_running_loop()
         self.cell = Cell(reducer.ports.random.getrandbits(62) + 1, port.now())
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
-        self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change)
+        self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change, aside)
         self._loans, self.heard_at = Borrower(task, self.cell, port), port.now()
         self._inbox, self._inbox_bytes = deque[Frames](), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number

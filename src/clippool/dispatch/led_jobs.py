@@ -1,7 +1,7 @@
 """Keeps a cell's jobs in step with the store: it loads each open job, and again after a redo or a rival."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from functools import partial
 from itertools import islice
@@ -42,17 +42,25 @@ class LedJobs:
         cell: Scheduler,
         store: DrawStore,
         change: Callable[[Callable[[float], None]], None],
+        aside: Container[str] = (),
     ) -> None:
-        """`change` makes a call to the cell, with the time."""
+        """`change` makes a call to the cell, with the time. A job in `aside` waits for `resume`."""
         self._task, self._reducer, self._cell, self._store, self._change = task, reducer, cell, store, change
         self._jobs: dict[int, _Job] = {}  # by token
         self._tokens: dict[str, int] = {}  # by id
         self._sought: set[int] = set()
-        self._queue = LoadQueue()
+        self._queue, self._aside = LoadQueue(), aside
+        self.adding: str | None = None  # the job that the cell is taking up at this moment
         self._may_load = self._is_closed = False
 
     def __len__(self) -> int:
         return len(self._jobs)
+
+    def ids(self) -> list[str]:
+        return list(self._tokens)
+
+    def is_loading(self, job_id: str) -> bool:
+        return job_id in self._tokens and self.token_of(job_id) is None
 
     def token_of(self, job_id: str) -> int | None:
         """If the cell has that job now."""
@@ -63,8 +71,14 @@ class LedJobs:
         """This reducer leads the task. Gates and replicas may have found that out a little sooner."""
         if not self._may_load:
             self._may_load = True
-            for token, job in self._jobs.items():
-                self._reducer.tasks.spawn(self._load(token, job))
+            self.resume(self._tokens)
+
+    def resume(self, ids: Iterable[str]) -> None:
+        """Load these jobs for the first time, if it may."""
+        for job_id in ids:
+            if self._may_load and job_id not in self._aside and job_id in self._tokens:
+                token = self._tokens[job_id]
+                self._reducer.tasks.spawn(self._load(token, self._jobs[token]))
 
     def close(self) -> None:
         self._is_closed = True
@@ -81,10 +95,9 @@ class LedJobs:
             known = self._jobs.get(self._tokens.get(entry.id, 0))
             if not known or known.entry.accepted_ms <= entry.accepted_ms:
                 self.on_closed(entry.id)
-                job = self._jobs[token] = _Job(entry, generation)
+                self._jobs[token] = _Job(entry, generation)
                 self._tokens[entry.id] = token
-                if self._may_load:
-                    self._reducer.tasks.spawn(self._load(token, job))
+                self.resume([entry.id])
 
     def on_loosened(self, job_id: str, versions: frozenset[str], deadline_s: float) -> None:
         job = self._jobs.get(token := self._tokens.get(job_id, 0))
@@ -140,7 +153,9 @@ class LedJobs:
             if job.allowed or job.deadline_s:
                 note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
                 loaded = loaded._replace(allowed=job.allowed, note=note)
+            self.adding = job.entry.id
             self._change(partial(self._cell.add, loaded))
+            self.adding = None
             if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
                 self._reload(token, job)
 

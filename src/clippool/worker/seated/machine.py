@@ -83,6 +83,7 @@ class WorkerMachine:
         refusal = uplink.refusal
         if read := uplink.read(answer, now):
             self._obey(uplink, *read, now)
+            self._crew.on_answer(task, now)
         if uplink.refusal and uplink.refusal != refusal:
             log.warning("the cluster gives %s no work here: %r", task, uplink.refusal)
         self.frames_at = min(self.frames_at, uplink.beat_at, uplink.urgent_at)

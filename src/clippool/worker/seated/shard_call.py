@@ -45,6 +45,7 @@ class ShardCall(Draw):
         self.shard, self.tail = head.grant.rollout // self._blocks.rows, head
         self.members: dict[int, Draw] = {}  # by row: those that have not ended, in order
         self.joined_at = 0.0
+        self.waits = 0  # answers since then that have left it with no member, counting one a second
         self._called_at: float | None = None
         self._together_at: float | None = None
         self._is_between = True  # no rollout is running in step
@@ -67,7 +68,7 @@ class ShardCall(Draw):
 
     def join(self, member: Draw, now: float) -> None:
         self.members[row := member.grant.rollout % self._blocks.rows] = self.tail = member
-        member.call, self.joined_at = self, now
+        member.call, self.joined_at, self.waits = self, now, 0
         if self.end and self.end.kind is _SCORED and not self._is_loading:
             member.started_at, member.along = now - self._seconds, ALONG
             self._score(row, now)

@@ -16,6 +16,7 @@ from clippool.worker.seated.messages import Decided, Ended, Event, Gave, Step, S
 from clippool.worker.seated.shard_call import Habit, ShardCall
 
 BEHIND_LOAD_S = 1.0  # for which a call waits for a process that is loading a model
+MAX_WAITS = 10  # see `ShardCall.waits`
 
 
 class ShardCrew(Crew):
@@ -36,6 +37,7 @@ class ShardCrew(Crew):
         self._forgotten: list[Draw] = []
         self._loads: list[ShardCall] = []
         self._patience, self._turns_away_at = Patience(), math.inf
+        self._answered_at: dict[str, float] = {}  # by task: the last answer that counted
 
     @property
     def wake_at(self) -> float:
@@ -121,6 +123,19 @@ class ShardCrew(Crew):
         if self._loads:
             self._turn_away(now)
         return super().poll(now)
+
+    def on_answer(self, task: str, now: float) -> None:
+        """A leader may answer and yet have set a job aside. That job's calls then give their slots up."""
+        if not self._open or now < self._answered_at.get(task, -math.inf) + 1:
+            return
+        self._answered_at[task] = now
+        needed = {id: -process.room for id, process in self.processes.items()}
+        for call in self.calls:
+            if call.task == task and not (call.members or call.end):
+                call.waits += 1
+                if call.waits >= MAX_WAITS and needed.get(call.process, 0) > 0:
+                    needed[call.process] -= 1
+                    self._close(call, now)
 
     def _close(self, call: ShardCall, now: float) -> None:
         if self._open.get(key := (call.grant.job, call.shard)) is call:
