@@ -223,3 +223,25 @@ def test_only_a_mended_worker_returns(form, is_mended):
     world.until(lambda: world.convictions)
     world.run(300)
     assert bool(world.verdicts) != is_mended
+
+
+def short_lists(form, is_broken):
+    """Each shard ends before its five rollouts. Worker 0 may score zeros."""
+
+    def draw(worker, shard, index, _):
+        return Random(f"{shard} {index}").random() * (worker > 0 or not is_broken), 0.05
+
+    world = fleet([], form, draw)
+    world.size_of = lambda _, shard: 1 + shard % 4
+    for _ in range(5):
+        world.join(1)
+    return world
+
+
+@pytest.mark.parametrize("is_broken", [True, False])
+@pytest.mark.parametrize("form", ["list", "generator"])
+def test_a_shard_that_ends_early_is_judged_on_the_scores_that_it_has(form, is_broken):
+    world = short_lists(form, is_broken)
+    job = world.submit(600, 5, min_coverage=0.1)
+    world.until(lambda: job.over_at or world.convictions)
+    assert convicts(world) == ["w0"] * is_broken

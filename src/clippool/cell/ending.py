@@ -24,7 +24,7 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         written["seconds"], written["cause"] = draws.age[rows], cause
         written["cut_short"] = (written["trace_bytes"] > 0) & (written["cause"] == 0)  # a summary
         written["suspect"] = IS_SHORT * (written["cut_short"] & (draws.cause.take(rows) > 0))
-        records.keep(state, rows, values := scores.values_of(given))
+        records.keep(state, rows, values := scores.values_of(given), written["cut_short"])
         is_alone = None
         if state.jobs.is_seeded.any():
             seeding.waive(state, draws.job.take(rows), written)

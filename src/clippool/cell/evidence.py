@@ -161,8 +161,10 @@ def _units(state: State, kept: Array, at: Array) -> tuple[Array, _Units]:
     firsts = where(is_first := is_new | ~is_whole)
     unit, sizes = is_first.cumsum() - 1, np.diff(firsts, append=len(at))
     keys, job, is_whole, is_small = keys[firsts], job[firsts], is_whole[firsts], is_small[firsts]
-    scores, of = np.bincount(unit, kept["score"].take(at)) / sizes, kept.take(at.take(firsts))
-    scores[is_whole & (sizes < jobs.per_shard.take(job))] = np.nan
+    is_present, of = ~kept["is_absent"].take(at), kept.take(at.take(firsts))
+    present = np.bincount(unit, is_present)
+    scores = np.bincount(unit, np.where(is_present, kept["score"].take(at), 0)) / np.maximum(present, 1)
+    scores[(present == 0) | is_whole & (sizes < jobs.per_shard.take(job))] = np.nan
     block = are_first(np.where(is_whole, keys | _ANY_SHARD, keys)).cumsum()
     full = np.where(is_whole, FULL_BLOCK, np.minimum(jobs.per_shard.take(job), FULL_SHARD))
     is_due = (np.bincount(block).take(block) >= full) | (jobs.left == 0).take(job)

@@ -18,6 +18,7 @@ RECORD = np.dtype(
         ("group", np.int16),
         ("metric", np.uint8),  # its place among its job's sorted ones
         ("is_first", bool),  # of its rollout's draws
+        ("is_absent", bool),  # its shard ended before it, so it has no score and lacks none
     ]
 )
 

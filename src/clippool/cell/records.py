@@ -20,7 +20,7 @@ def judge_on(state: State, job: int, has_scores: bool) -> None:
             pages[job, sorted(metrics).index(name)] = state.accounts.page(name, pages)
 
 
-def keep(state: State, rows: Array, values: Array | None = None) -> None:
+def keep(state: State, rows: Array, values: Array | None = None, is_summary: Array | None = None) -> None:
     """These draws have these scores, on every metric, or none."""
     if not len(rows) or state.workers.count < MIN_WORKERS:
         return
@@ -28,6 +28,7 @@ def keep(state: State, rows: Array, values: Array | None = None) -> None:
     at, metric = ((jobs.pages.take(job, 0) >= 0) & ~draws.is_recorded.take(rows)[:, None]).nonzero()
     draws.is_recorded[rows], records, metrics = True, np.empty(len(at), RECORD), jobs.metrics.take(job)
     records["score"] = math.nan if values is None else values.take((metrics.cumsum() - metrics)[at] + metric)
+    records["is_absent"] = is_summary is not None and is_summary.take(at) & np.isnan(records["score"])
     rows, job = rows.take(at), job.take(at)
     records["job"], records["token"], records["metric"] = job, jobs.token.take(job), metric
     records["began"], records["granted_at"] = draws.began.take(rows), draws.at.take(rows)
