@@ -30,7 +30,7 @@ TRIED_FIRST = {
     "trusts_an_old_disk": 18,
     "goes_on_with_two_disks_lost": 8,
     "trusts_a_fence_without_marks": 9,
-    "trusts_any_disk_until_a_reboot": 7,
+    "trusts_any_disk_until_a_reboot": 58,
     "counts_votes_across_epochs": 8,
     "ignores_the_other_seal": 7,
     "decides_on_one_vote": 9,
