@@ -19,8 +19,12 @@ def column(dtype: DTypeLike, blank: object = 0, width: int = 0) -> Array:
 
 
 class _Columns:
+    _blanks: dict[str, Array]
+
+    def __init_subclass__(cls) -> None:
+        cls._blanks = {name: one for name, one in vars(cls).items() if isinstance(one, np.ndarray)}
+
     def __init__(self) -> None:
-        self._blanks = {name: one for name, one in vars(type(self)).items() if isinstance(one, np.ndarray)}
         self.capacity = 0
 
     def _rebuild(self, capacity: int, kept: list[slice], count: int = 0) -> None:
