@@ -95,6 +95,9 @@ def test_a_cell_is_small_before_its_work_and_after():
         world.worker()
         world.run(30)
         world.jobs.clear()
-        assert held_bytes() < 100_000
+        held = held_bytes()
+        del world, workers, worker
+        cached = held_bytes()  # such as the small blocks that numpy keeps once they are freed
+        assert held - cached < 80_000 and cached < 50_000
     finally:
         tracemalloc.stop()
