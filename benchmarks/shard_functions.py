@@ -18,9 +18,9 @@ from random import Random
 import psutil
 
 import clippool
-from clippool.cell.cell import Cell
 from clippool.node.local import LocalCluster
-from tests.cell.agents import FORMS, Agents
+from clippool.scheduler.scheduler import Scheduler
+from tests.scheduler.agents import FORMS, Agents
 
 SHAPES = (2000, 20), (4, 10_000), (1_000_000, 1)
 WORKERS, MOST_SLOTS, ROLLOUT_S = 4, 400, 0.01
@@ -42,10 +42,10 @@ def leader(rate=4000, seconds=10):
             world = Recorded([slots // WORKERS] * WORKERS, form, draw, is_checked=False)
             job = world.submit(shards, size)
             world.until(lambda: job.over_at or (size == 1 and world.elapsed_s > seconds))  # noqa: B023
-            cell, spent_s = Cell(world.cell.leader_id, world.began_at), 0.0
+            scheduler, spent_s = Scheduler(world.scheduler.leader_id, world.began_at), 0.0
             for method, arguments, now in world.calls:
                 began = time.perf_counter()
-                getattr(cell, method)(*arguments, now)
+                getattr(scheduler, method)(*arguments, now)
                 share = world.rollouts / job.size if method == "add" else 1
                 spent_s += (time.perf_counter() - began) * share
             print(

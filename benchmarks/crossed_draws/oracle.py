@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from clippool.cell.trials import FIRST_TRIAL
+from clippool.scheduler.trials import FIRST_TRIAL
 
 TIE_S = 0.5  # the scheduler orders starts by when it dealt them, and an assignment takes time to arrive
 

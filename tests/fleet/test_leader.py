@@ -1,4 +1,4 @@
-"""How a leader drives its cell, which here only echoes."""
+"""How a leader drives its scheduler, which here only echoes."""
 
 import asyncio
 import time
@@ -8,13 +8,13 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
-from clippool.cell.interface import GATE_SHIFT, TURN_S, Messages
-from clippool.dispatch import cells, leader, relayed, turns
-from clippool.dispatch.cells import Cells
+from clippool.dispatch import leader, relayed, scheduling, turns
 from clippool.dispatch.places import Places
 from clippool.dispatch.relayed import MAX_HELLOS, Frames
+from clippool.dispatch.scheduling import Scheduling
 from clippool.reducer.contained import STOP_ON_ERROR
 from clippool.reducer.tasks import Tasks
+from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.wire.fleet import Hello
 from clippool.wire.work import WorkerInfo
 from tests.fleet.scenarios import scenario, until
@@ -38,12 +38,12 @@ class Echo:
 
 class Rig:
     def __init__(self, monkeypatch):
-        monkeypatch.setattr(leader, "Cell", Echo)
+        monkeypatch.setattr(leader, "Scheduler", Echo)
         self.answers = defaultdict(list)
         self.port = Mock(now=time.monotonic, wall_s=time.time, send=self._send, places=Places(["a"], 0))
         self.port.name, self.port.soon = "a", asyncio.get_running_loop().call_soon
         reducer = Mock(tasks=Tasks(), **{"ports.random": Random(0), "ports.clock.busy_s": time.thread_time})
-        self.cells = Cells(reducer, self.port)
+        self.scheduling = Scheduling(reducer, self.port)
 
     def _send(self, gate, data):
         self.answers[gate] += relayed.decode(data).answers
@@ -52,7 +52,7 @@ class Rig:
         links = [gate << GATE_SHIFT | number for number in numbers]
         hellos = {at: Hello(WorkerInfo(str(link), "t", "z")) for at, link in enumerate(links) if with_hellos}
         frames = Frames("t", links, [data] * len(links), hellos, len(data) * len(links))
-        self.cells.on_letters(f"gate{gate}", relayed.encode(frames))
+        self.scheduling.on_letters(f"gate{gate}", relayed.encode(frames))
         return [(link, data) for link in links]
 
 
@@ -63,7 +63,7 @@ async def test_a_crowd_is_greeted_over_several_turns_and_each_answer_goes_to_its
         for gate in 1, 2, 3:
             sent[f"gate{gate}"] += rig.hear(gate, range(start, start + 100), bytes(gate), with_hellos=True)
     await until(lambda: rig.answers == sent)
-    greeted = rig.cells.leaders["t"].cell.turns
+    greeted = rig.scheduling.leaders["t"].scheduler.turns
     assert {len(turn) for turn in greeted} == {MAX_HELLOS}
     assert all(name == str(link) for turn in greeted for link, name in turn.items())
 
@@ -79,9 +79,9 @@ async def test_frames_past_the_limit_are_dropped_until_the_leader_catches_up(mon
 
 
 @scenario
-async def test_a_cell_that_fails_is_replaced_and_its_jobs_are_asked_for_again(monkeypatch):
+async def test_a_scheduler_that_fails_is_replaced_and_its_jobs_are_asked_for_again(monkeypatch):
     monkeypatch.delenv(STOP_ON_ERROR)
-    monkeypatch.setattr(cells, "RESTART_AFTER_S", 0.05)
+    monkeypatch.setattr(scheduling, "RESTART_AFTER_S", 0.05)
     rig = Rig(monkeypatch)
     rig.hear(1, [0], b"bug")
     await until(lambda: rig.port.note_forgotten.called)
@@ -93,10 +93,10 @@ async def test_a_cell_that_fails_is_replaced_and_its_jobs_are_asked_for_again(mo
 async def test_a_leader_whose_task_has_moved_says_no_more(monkeypatch):
     rig = Rig(monkeypatch)
     rig.hear(1, [0])
-    cell, rig.port.places = rig.cells.leaders["t"].cell, Places(["b"], 0)
-    rig.cells.on_moved()
+    scheduler, rig.port.places = rig.scheduling.leaders["t"].scheduler, Places(["b"], 0)
+    rig.scheduling.on_moved()
     await asyncio.sleep(2 * TURN_S)
-    assert not (rig.cells.leaders or rig.answers or cell.turns)
+    assert not (rig.scheduling.leaders or rig.answers or scheduler.turns)
 
 
 @pytest.mark.parametrize(("cost_s", "gap_s"), [(0, 0.02), (0.0015, 0.02), (0.003, 0.04), (0.5, 0.08)])

@@ -1,4 +1,4 @@
-"""How a leader keeps its cell's jobs in step with the store. Both of those are scripted."""
+"""How a leader keeps its scheduler's jobs in step with the store. Both of those are scripted."""
 
 import asyncio
 from random import Random
@@ -30,7 +30,7 @@ def token_of(entry):
 
 
 class Rig:
-    """It is the cell and the store. Each load waits until the test ends it."""
+    """It is the scheduler and the store. Each load waits until the test ends it."""
 
     def __init__(self, leads=True):
         self.calls, self.loads, self.unknown, self.stored = [], [], {}, {}
@@ -178,7 +178,7 @@ async def test_urgent_and_large_jobs_load_first_and_stuck_ones_hold_up_no_other(
 
 
 @scenario
-async def test_a_lengthened_deadline_reaches_the_cell_once_though_its_quorum_lacks_it():
+async def test_a_lengthened_deadline_reaches_the_scheduler_once_though_its_quorum_lacks_it():
     rig, added = Rig(), []
     rig.add = lambda job, _now: added.append(job)
     rig.jobs.on_open(entry(), 0)

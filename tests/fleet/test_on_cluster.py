@@ -1,4 +1,4 @@
-"""Real workers on a real cluster that schedules in cells, with TLS."""
+"""Real workers on a real cluster, with TLS."""
 
 import json
 import os
@@ -19,14 +19,14 @@ from clippool.protocol.placement.partitions import node_of
 from tests.fleet.task import score
 from tests.worker.crew import REPOSITORY, TIMEOUT_S, wait_for
 
-pytestmark = [pytest.mark.integration, pytest.mark.xdist_group("cells")]
+pytestmark = [pytest.mark.integration, pytest.mark.xdist_group("fleet_nodes")]
 
 SHARDS, PER_SHARD, SLOTS = 12, 4, 8
 
 
 @pytest.fixture(scope="module")
-def cells(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("cells")
+def fleet_nodes(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fleet_nodes")
     cluster = LocalCluster(folder, reducers=1)
     path = folder / "cluster.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"tls": True}))
@@ -109,10 +109,10 @@ class Fleet:
 
 
 @pytest.fixture
-def fleet(cells, tmp_path):
-    cells.start(*cells.names)
-    cells.wait_healthy()
-    yield (fleet := Fleet(cells, tmp_path))
+def fleet(fleet_nodes, tmp_path):
+    fleet_nodes.start(*fleet_nodes.names)
+    fleet_nodes.wait_healthy()
+    yield (fleet := Fleet(fleet_nodes, tmp_path))
     for name in fleet.workers:
         fleet.kill(name)
     fleet.client.close()

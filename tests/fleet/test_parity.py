@@ -18,10 +18,10 @@ from clippool.wire.gate import Kind
 from clippool.wire.parity import ANY_LEADER, SHARE_BYTES, Asker, Group, Ticket
 from clippool.wire.work import Mailbox
 from clippool.worker.parity_peers import FIRST_REGROUP_S, REGROUP_S, ParityPeers, pieces_of
-from tests.cell.agents import FORMS, TASK, Agents
-from tests.cell.world import World
 from tests.fleet.scenarios import scenario, until
 from tests.fleet.test_gate import Node, connected
+from tests.scheduler.agents import FORMS, TASK, Agents
+from tests.scheduler.world import World
 
 GROUP = Group(Ticket("00", "nonce"), "key", [])
 encode = msgspec.msgpack.encode
@@ -123,10 +123,10 @@ def test_peers_come_from_other_zones_first_and_never_include_one_that_left():
     names = "a1", "a2", "b1", "b2", "c1"
     workers = [world.worker(1, name, zone=name[0], mailbox=Mailbox("127.0.0.1", 1, name)) for name in names]
     world.run(0.2)
-    zones = "".join(peer.cookie[0] for peer in world.cell.peers_of(Asker("a1", "a")))
+    zones = "".join(peer.cookie[0] for peer in world.scheduler.peers_of(Asker("a1", "a")))
     assert zones in ("bcab", "cbab")
     workers[2].leave(), world.run(0.1)
-    assert sorted(peer.cookie for peer in world.cell.peers_of(Asker("a1", "a"))) == ["a2", "b2", "c1"]
+    assert sorted(peer.cookie for peer in world.scheduler.peers_of(Asker("a1", "a"))) == ["a2", "b2", "c1"]
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -145,7 +145,7 @@ def test_whole_frames_keep_a_cut_off_workers_draws_and_bring_their_scores_to_any
         worker.feed(lambda _now: None)
         frame = worker.machine.whole_frame(TASK, world.now)
         hello = msgspec.msgpack.decode(frame[-FRAME.struct.unpack_from(frame)[7] :], type=Hello)
-        world.inbox.append((2**40, world.cell.leader_id.to_bytes(8, "little") + frame[8:], hello))
+        world.inbox.append((2**40, world.scheduler.leader_id.to_bytes(8, "little") + frame[8:], hello))
     assert sum(job.runners[row.runner].name == "w0" for row in job.counted().values()) == 2
     worker.is_cut_off = False
     world.finish()

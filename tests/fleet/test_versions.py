@@ -6,10 +6,10 @@ import sys
 import pytest
 
 import clippool
-from tests.fleet.test_on_cluster import SHARDS, cells, fleet  # noqa: F401
+from tests.fleet.test_on_cluster import SHARDS, fleet, fleet_nodes  # noqa: F401
 from tests.worker.crew import TIMEOUT_S, wait_for
 
-pytestmark = [pytest.mark.integration, pytest.mark.xdist_group("cells")]
+pytestmark = [pytest.mark.integration, pytest.mark.xdist_group("fleet_nodes")]
 
 
 def deploy(fleet, grader):  # noqa: F811

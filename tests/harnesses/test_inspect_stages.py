@@ -30,7 +30,7 @@ from tests.harnesses.agent import MODEL, noted, options
 from tests.harnesses.test_inspect_options import task_with
 from tests.harnesses.test_inspect_workers import first_rollout
 from tests.worker.crew import REPOSITORY, wait_for
-from tests.worker.seated.rig import rig_of
+from tests.worker.parts.rig import rig_of
 
 pytestmark = pytest.mark.integration
 

@@ -3,10 +3,10 @@
 from random import Random
 from statistics import mean
 
-from tests.cell.evaluations import result_of
-from tests.cell.fleet import Run
-from tests.cell.scripts import HANG_S, Script
-from tests.cell.test_resumed import resume
+from tests.scheduler.evaluations import result_of
+from tests.scheduler.fleet import Run
+from tests.scheduler.scripts import HANG_S, Script
+from tests.scheduler.test_resumed import resume
 
 
 class Story(Script):

@@ -6,12 +6,12 @@ import signal
 
 import pytest
 
-from tests.cell.test_versions import after_a_deployment
 from tests.known_issues.test_bounds import known
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
-from tests.worker.seated.rig import rig_of
-from tests.worker.seated.test_neighbours import ANY, DECLARED, PLAIN
+from tests.scheduler.test_versions import after_a_deployment
+from tests.worker.parts.rig import rig_of
+from tests.worker.parts.test_neighbours import ANY, DECLARED, PLAIN
 
 pytestmark = pytest.mark.slow
 

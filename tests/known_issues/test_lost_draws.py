@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.cell.fleet import Run
-from tests.cell.scripts import Script, result_of
-from tests.cell.test_resumed import resume
-from tests.cell.test_waves import job_with_three_deaths
 from tests.known_issues.test_bounds import known
+from tests.scheduler.fleet import Run
+from tests.scheduler.scripts import Script, result_of
+from tests.scheduler.test_resumed import resume
+from tests.scheduler.test_waves import job_with_three_deaths
 
 pytestmark = pytest.mark.slow
 

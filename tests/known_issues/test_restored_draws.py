@@ -6,8 +6,8 @@ The interval allows for their reruns, but the estimate leans to slow outcomes.
 import pytest
 
 from clippool.model.draws import Stage
-from tests.cell.fleet import Run
-from tests.cell.world import World
+from tests.scheduler.fleet import Run
+from tests.scheduler.world import World
 
 
 def quick_or_slow(held, random):

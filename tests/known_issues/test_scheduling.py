@@ -1,9 +1,9 @@
 """Open bugs of scheduling. The README's known issues describe each."""
 
-from tests.cell.agents import Agents
-from tests.cell.scripts import Script, unscored
-from tests.cell.test_order import beside
 from tests.known_issues.test_bounds import known
+from tests.scheduler.agents import Agents
+from tests.scheduler.scripts import Script, unscored
+from tests.scheduler.test_order import beside
 
 
 @known("each score is a row, however brief its rollout")

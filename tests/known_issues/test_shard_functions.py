@@ -4,15 +4,15 @@ import asyncio
 
 import pytest
 
-from clippool.cell import runs
-from tests.cell.agents import losses_of
-from tests.cell.scripts import result_of
-from tests.cell.test_first_draws import fleet, steady
-from tests.cell.test_summaries import begin, reports_of, small_tables  # noqa: F401
+from clippool.scheduler import runs
 from tests.known_issues.test_bounds import known
-from tests.worker.seated.leader import Row
-from tests.worker.seated.rig import rig_of
-from tests.worker.seated.test_shard_functions import shard
+from tests.scheduler.agents import losses_of
+from tests.scheduler.scripts import result_of
+from tests.scheduler.test_first_draws import fleet, steady
+from tests.scheduler.test_summaries import begin, reports_of, small_tables  # noqa: F401
+from tests.worker.parts.leader import Row
+from tests.worker.parts.rig import rig_of
+from tests.worker.parts.test_shard_functions import shard
 
 SEEDLESS = """
 import os

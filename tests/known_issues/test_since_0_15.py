@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
-from tests.cell.evaluations import Evaluation
-from tests.cell.scripts import Script
-from tests.cell.test_first_draws import fleet
-from tests.cell.test_own_scores import weak_worker_beside
-from tests.cell.test_truth import runs_of
 from tests.known_issues.test_bounds import known
+from tests.scheduler.evaluations import Evaluation
+from tests.scheduler.scripts import Script
+from tests.scheduler.test_first_draws import fleet
+from tests.scheduler.test_own_scores import weak_worker_beside
+from tests.scheduler.test_truth import runs_of
 
 pytestmark = pytest.mark.slow
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.cell.agents import except_first
-from tests.cell.scripts import result_of
-from tests.cell.test_summaries import begin, small_tables, usual  # noqa: F401
+from tests.scheduler.agents import except_first
+from tests.scheduler.scripts import result_of
+from tests.scheduler.test_summaries import begin, small_tables, usual  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block's summary lists none of its failures")

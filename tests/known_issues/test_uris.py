@@ -1,9 +1,9 @@
 """Open bugs of rollouts' links."""
 
 from clippool.model.draws import Stage
-from tests.cell.agents import except_first
-from tests.cell.test_first_draws import fleet, steady
 from tests.known_issues.test_bounds import known
+from tests.scheduler.agents import except_first
+from tests.scheduler.test_first_draws import fleet, steady
 
 
 @known("a worker tells of a failure that it keeps back, but not of its `uri`")

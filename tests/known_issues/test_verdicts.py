@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 
 from benchmarks import shared_shards
-from benchmarks.cell_evidence import LARGE_SHARDS
 from benchmarks.lost_draws import World, measure
+from benchmarks.scheduler_evidence import LARGE_SHARDS
 from clippool.model.causes import SUSPICIONS
 from clippool.pooling.killers import may_have_killed
-from tests.cell.labs import Lab
 from tests.known_issues import scheduled
 from tests.pooling.test_replaced_workers import with_a_quick_worker
 from tests.pooling.worlds import holds
+from tests.scheduler.labs import Lab
 
 pytestmark = pytest.mark.slow
 

@@ -6,10 +6,10 @@ import pytest
 
 from clippool.model.stop import Goal
 from clippool.record.doubts import Doubted, Doubts, Findings
-from tests.cell.fleet import Run
-from tests.cell.scripts import Script
 from tests.plain_http import new_id
 from tests.record.test_cluster import FAULTY, faulty_lab, finish, listed, team_of
+from tests.scheduler.fleet import Run
+from tests.scheduler.scripts import Script
 from tests.worker.crew import Crew, wait_for
 from tests.worker.test_teams import workers_of
 
@@ -20,7 +20,7 @@ def fleet_of(workers, slots=1):
 
 def doubt(world, owner, workers, is_avoided=True):
     (doubts := Doubts()).learn(Findings(owner, 1, [Doubted(str(one), False, is_avoided) for one in workers]))
-    world.cell.judge.avoided = doubts.avoided_by_fleet
+    world.scheduler.judge.avoided = doubts.avoided_by_fleet
     world.run(1.5)
 
 

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from clippool.cell import evidence
-from clippool.cell.records import RECORD
-from clippool.cell.state import State
+from clippool.scheduler import evidence
+from clippool.scheduler.records import RECORD
+from clippool.scheduler.state import State
 from tests.pooling.worlds import Run
 from tests.record.fleets import Lab
 

@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from clippool.cell.cell import Cell
-from clippool.cell.interface import TURN_S
 from clippool.dispatch import leader
 from clippool.dispatch.places import Places
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.reducer.background import FREE_PASSES, Background
+from clippool.scheduler.interface import TURN_S
+from clippool.scheduler.scheduler import Scheduler
 from tests.reducer.staging import run
 
 
@@ -34,9 +34,9 @@ def test_jobs_that_wait_for_workers_are_not_paced_by_their_rollouts():
 
 @pytest.mark.slow
 def test_reducers_that_schedule_all_the_time_still_admit_jobs(monkeypatch):
-    def turn(cell, now):
+    def turn(scheduler, now):
         asyncio.get_running_loop().spend(4 * TURN_S)
-        return real(cell, now)
+        return real(scheduler, now)
 
     async def scenario(world):
         for name in world.processes:
@@ -44,13 +44,13 @@ def test_reducers_that_schedule_all_the_time_still_admit_jobs(monkeypatch):
             task = next(task for number in range(99) if places.owner_of(task := f"t:f{number}") == name)
             asked = task, Submission.of(Spec(1, 600, rollouts_per_shard=1, task=task))
             await world.call(lambda one, asked=asked: one.jobs.submit(asked[0][2:], asked[1]), name)
-        monkeypatch.setattr(Cell, "turn", turn)
+        monkeypatch.setattr(Scheduler, "turn", turn)
         monkeypatch.setattr(leader, "QUIET_TURN_S", TURN_S)
         await asyncio.sleep(30)
         assert min(one.loop.busy_s for one in world.processes.values()) > 25
         assert await submit_all(world, [Spec(2000, 600)] * 100) == []
 
-    real = Cell.turn
+    real = Scheduler.turn
     run(scenario)
 
 

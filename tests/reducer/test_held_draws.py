@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from clippool.dispatch.cells import Cells
+from clippool.dispatch.scheduling import Scheduling
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
 from clippool.model.stop import Goal
@@ -34,7 +34,7 @@ def small_slices(monkeypatch):
 
 @pytest.fixture(autouse=True)
 def no_other_leader(monkeypatch):
-    monkeypatch.setattr(Cells, "on_job", lambda *_: None)
+    monkeypatch.setattr(Scheduling, "on_job", lambda *_: None)
 
 
 class Leader(test_single_rollouts.Team):

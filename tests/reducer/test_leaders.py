@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from clippool.cell.cell import Cell
 from clippool.dispatch import leader
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.load_queue import HOLD_S, MAX_LOADS
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.reducer import contained
+from clippool.scheduler.scheduler import Scheduler
 from tests.reducer.staging import run, until
 
 pytestmark = pytest.mark.slow
@@ -22,14 +22,14 @@ class Loads:
     """Records each load, which takes `load_s` more than it really does."""
 
     def __init__(self, monkeypatch):
-        self.sizes, self.load_s, real = [], 0, Cell.add
+        self.sizes, self.load_s, real = [], 0, Scheduler.add
 
-        def add(cell, job, now):
+        def add(scheduler, job, now):
             asyncio.get_running_loop().spend(self.load_s)
-            real(cell, job, now)
+            real(scheduler, job, now)
             self.sizes.append(job.spec.shards)
 
-        monkeypatch.setattr(Cell, "add", add)
+        monkeypatch.setattr(Scheduler, "add", add)
 
 
 @pytest.fixture
@@ -44,7 +44,7 @@ async def submit(world, sizes):
 
 
 def leader_of(world):
-    [found] = (one for one in world.processes.values() if TASK in one.reducer.cells.leaders)
+    [found] = (one for one in world.processes.values() if TASK in one.reducer.scheduling.leaders)
     return found
 
 
@@ -95,7 +95,7 @@ def fail(*_arguments):
     raise ZeroDivisionError
 
 
-PARTS = [(Cell, name) for name in ("add", "turn", "answers", "set_verdicts", "unknown_jobs")]
+PARTS = [(Scheduler, name) for name in ("add", "turn", "answers", "set_verdicts", "unknown_jobs")]
 PARTS += [(leader.turns.Pace, "note")]
 
 
@@ -105,7 +105,7 @@ def test_a_job_is_taken_up_once_the_error_has_passed(monkeypatch, part):
     before = contained.count
 
     def is_led(world):
-        found = (one.reducer.cells.leaders.get(TASK) for one in world.processes.values())
+        found = (one.reducer.scheduling.leaders.get(TASK) for one in world.processes.values())
         return any(one and one.jobs.token_of("job5") for one in found)
 
     async def scenario(world):

@@ -6,9 +6,6 @@ import math
 
 import pytest
 
-from clippool.cell.judge import Judge
-from clippool.cell.probation import FIRST_WAIT_S
-from clippool.cell.replays import Replays, params_digest
 from clippool.dispatch import verdicts
 from clippool.ledger.verdicts import change_ruling
 from clippool.model.fleet import Evidence, Ruling, Verdict
@@ -17,6 +14,9 @@ from clippool.model.report import packed
 from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
 from clippool.reducer.jobs import place_of
+from clippool.scheduler.judge import Judge
+from clippool.scheduler.probation import FIRST_WAIT_S
+from clippool.scheduler.replays import Replays, params_digest
 from clippool.server import amending
 from clippool.server.routing import Request
 from clippool.storage.late import LateReports
@@ -48,8 +48,10 @@ def test_probation_replays_no_deleted_job(is_deleted, is_deleted_late, monkeypat
         if is_deleted and is_deleted_late:
             await delete()
         await asyncio.sleep(2)
-        [leader] = (one for each in world.processes.values() for one in each.reducer.cells.leaders.values())
-        assert ("secret" in repr(leader.cell.judge.probations)) != is_deleted
+        [leader] = (
+            one for each in world.processes.values() for one in each.reducer.scheduling.leaders.values()
+        )
+        assert ("secret" in repr(leader.scheduler.judge.probations)) != is_deleted
 
     monkeypatch.setattr(Judge, "_worker_of", lambda *_: 1)  # as if the convict were there
     monkeypatch.setattr(Replays, "begin", lambda *_: True)

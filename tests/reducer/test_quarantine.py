@@ -4,50 +4,50 @@ import asyncio
 
 import pytest
 
-from clippool.cell.cell import Cell
 from clippool.dispatch.quarantine import CALM_S, MAX_WAIT_S, Quarantine
 from clippool.model.spec import Spec
 from clippool.reducer import contained
+from clippool.scheduler.scheduler import Scheduler
 from tests.reducer.staging import run
 from tests.reducer.test_leaders import TASK, Loads, leader_of, open_jobs, submit
 
 
 @pytest.mark.slow
 def test_an_error_in_one_job_holds_up_no_other_job_of_its_task(monkeypatch):
-    def add(cell, job, now):
+    def add(scheduler, job, now):
         if job.id == "job2":
             raise TypeError("planted")
-        real(cell, job, now)
+        real(scheduler, job, now)
 
     async def scenario(world):
         await open_jobs(world, loads, 1)
         await submit(world, [2])
         await asyncio.sleep(10)
-        found = (one.reducer.cells.leaders.get(TASK) for one in world.processes.values())
+        found = (one.reducer.scheduling.leaders.get(TASK) for one in world.processes.values())
         assert any(one and one.jobs.token_of("job1") is not None for one in found)
 
     monkeypatch.delenv(contained.STOP_ON_ERROR)
-    loads, real = Loads(monkeypatch), Cell.add
-    monkeypatch.setattr(Cell, "add", add)
+    loads, real = Loads(monkeypatch), Scheduler.add
+    monkeypatch.setattr(Scheduler, "add", add)
     run(scenario)
 
 
 @pytest.mark.slow
 def test_a_job_that_fails_turns_is_found_says_so_and_is_taken_up_once_the_error_has_passed(monkeypatch):
-    def turn(cell, now):
-        if is_broken and 6 in cell._state.jobs.size[list(cell._state.job_rows.values())]:
+    def turn(scheduler, now):
+        if is_broken and 6 in scheduler._state.jobs.size[list(scheduler._state.job_rows.values())]:
             raise TypeError("planted")
-        return real(cell, now)
+        return real(scheduler, now)
 
     async def led(world):
-        while not any(TASK in one.reducer.cells.leaders for one in world.processes.values()):
+        while not any(TASK in one.reducer.scheduling.leaders for one in world.processes.values()):
             await asyncio.sleep(1)
-        jobs = leader_of(world).reducer.cells.leaders[TASK].jobs
+        jobs = leader_of(world).reducer.scheduling.leaders[TASK].jobs
         return {size for size in range(1, 9) if jobs.token_of(f"job{size}") is not None}
 
     async def status(world):
         spec = Spec(6, 600, task=TASK)
-        return (await world.call(lambda one: one.cells.fleet("job6", spec, None), "n1/0")).waiting_for
+        return (await world.call(lambda one: one.scheduling.fleet("job6", spec, None), "n1/0")).waiting_for
 
     async def scenario(world):
         nonlocal is_broken
@@ -61,8 +61,8 @@ def test_a_job_that_fails_turns_is_found_says_so_and_is_taken_up_once_the_error_
         assert len(await led(world)) == 8 and await status(world) is None
 
     monkeypatch.delenv(contained.STOP_ON_ERROR)
-    loads, real, is_broken = Loads(monkeypatch), Cell.turn, False
-    monkeypatch.setattr(Cell, "turn", turn)
+    loads, real, is_broken = Loads(monkeypatch), Scheduler.turn, False
+    monkeypatch.setattr(Scheduler, "turn", turn)
     run(scenario)
 
 

@@ -131,7 +131,7 @@ TASKS = [f"t:f{number}" for number in range(12)]
 async def ask(world, node, task):
     """How many workers the task's leader says that its job has, or None if it does not answer."""
     spec = Spec(1, 600, task=task)
-    return (await world.call(lambda one: one.cells.fleet(task[2:], spec, None), f"{node}/0")).workers
+    return (await world.call(lambda one: one.scheduling.fleet(task[2:], spec, None), f"{node}/0")).workers
 
 
 def test_a_reducer_that_stays_slow_gives_up_its_schedulers():

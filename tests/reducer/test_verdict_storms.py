@@ -22,7 +22,7 @@ async def convict(world):
 
 
 async def learn(reducer, ruling):
-    reducer.cells._verdicts._learn([ruling])
+    reducer.scheduling._verdicts._learn([ruling])
 
 
 @scenario

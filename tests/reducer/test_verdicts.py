@@ -147,7 +147,7 @@ def test_a_conviction_that_was_lifted_does_not_come_back_from_a_stale_copy():
         await asyncio.sleep(3)
         await submit(world, close="hold")
         await report(world, "wwaa")
-        await until(lambda: any(one.reducer.cells.leaders for one in world.processes.values()))
+        await until(lambda: any(one.reducer.scheduling.leaders for one in world.processes.values()))
         assert not any(one.reducer.replica.rulings.verdicts for one in world.processes.values())
         assert await close(world) == ([0, 1, 2, 3], [])
 

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from clippool.cell.trials import FIRST_TRIAL
 from clippool.node.backup import copying, interrupted, topping_up
 from clippool.protocol.placement.partitions import PartitionMap
+from clippool.scheduler.trials import FIRST_TRIAL
 from tests.backup.test_open_draws import Backup, copy_disks
 from tests.seeded.fakes import Disk
 from tests.seeded.schedule import run_schedule

@@ -9,8 +9,8 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
-from clippool.dispatch.cells import Cells
 from clippool.dispatch.port import SchedulingPort
+from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.partitions import MAP_KEY, pack_map, unpack_map
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
@@ -165,7 +165,7 @@ class World:
     def serve(self, process):
         """Give a new reducer its scheduler. A kind of schedule may put another in its place."""
         reducer = process.reducer
-        scheduling = reducer.cells = Cells(reducer, SchedulingPort(reducer))
+        scheduling = reducer.scheduling = Scheduling(reducer, SchedulingPort(reducer))
         reducer.reading = JobReader(reducer, scheduling.fleet)  # in place of the routes
         routes = worker_routes(scheduling, reducer, Access(reducer))
         self.routes[reducer] = {route.pattern: route.handler for route in routes}

@@ -6,7 +6,7 @@ import time
 from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
 from clippool.wire.work import WorkerInfo
-from clippool.worker.seated.uplink import Uplink
+from clippool.worker.uplink import Uplink
 from tests.worker.crew import TIMEOUT_S
 
 ANSWERS = 5

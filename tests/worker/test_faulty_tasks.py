@@ -182,7 +182,7 @@ def test_a_banned_worker_gets_no_shard_until_it_is_cleared(crew, cluster):
 
 
 def test_a_worker_imports_none_of_the_servers_dependencies():
-    code = "import sys, clippool.cli, clippool.worker.process, clippool.worker.seated.child.main"
+    code = "import sys, clippool.cli, clippool.worker.process, clippool.worker.child.main"
     code += "; print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout
     heavy = {"aetcd", "aiohttp", "cryptography", "grpc", "numpy", "psutil", "pyeclib", "uvloop"}

@@ -9,8 +9,8 @@ from contextlib import closing, suppress
 import pytest
 
 import clippool
-from clippool.cell.trials import FIRST_TRIAL
 from clippool.node.local import LocalCluster
+from clippool.scheduler.trials import FIRST_TRIAL
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 from tests.worker.test_faulty_tasks import write_task
 

@@ -7,7 +7,7 @@ from contextlib import closing
 import psutil
 import pytest
 
-from clippool.cell.silence import LEASE_S
+from clippool.scheduler.silence import LEASE_S
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
 pytestmark = pytest.mark.integration

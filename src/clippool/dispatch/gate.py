@@ -13,13 +13,13 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from clippool.cell.interface import GATE_SHIFT, TURN_S
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.credentials import Credentials
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.relayed import Answers, Carried, Frames, Peers, PeersWanted
 from clippool.model.errors import ClippoolError, Malformed
 from clippool.reducer.ingest import Reporters
+from clippool.scheduler.interface import GATE_SHIFT, TURN_S
 from clippool.wire.fleet import FRAME, Hello
 from clippool.wire.parity import Asker, Piece
 from clippool.wire.work import Mailbox

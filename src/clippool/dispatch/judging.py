@@ -5,11 +5,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
-from clippool.cell.accounts import MAX_STORED
-from clippool.cell.judge import Judge
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.errors import ClippoolError, NotFound, Unavailable
 from clippool.model.spec import key_of
+from clippool.scheduler.accounts import MAX_STORED
+from clippool.scheduler.judge import Judge
 
 STORE_EVERY_S, STORED_A_SECOND = 1.0, 50  # the second is in accounts
 RESTORE_S = 1.0  # for which a new leader's jobs wait for the stored table

@@ -1,7 +1,7 @@
-"""Drives one task's cell: it gives it frames and turns, saves its changes, and sends its answers.
+"""Drives one task's scheduler: it gives it frames and turns, saves its changes, and sends its answers.
 
 A turn follows any news at once, unless the last was too recent (see `turns`). With no news, turns are rare,
-and only let the cell see time pass.
+and only let the scheduler see time pass.
 """
 
 import asyncio
@@ -12,8 +12,6 @@ from functools import partial
 
 import numpy as np
 
-from clippool.cell.cell import Cell
-from clippool.cell.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.dispatch import relayed, turns
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.judging import Judging
@@ -26,6 +24,8 @@ from clippool.model.changes import Tokens
 from clippool.model.fleet import Verdict
 from clippool.reducer import contained
 from clippool.reducer.process import Reducer
+from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
+from clippool.scheduler.scheduler import Scheduler
 
 QUIET_TURN_S, IDLE_TURN_S = 0.1, 1.0  # with no news: while it has jobs, and while it has none
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
@@ -41,20 +41,21 @@ class Leader:
         on_failed: Callable[[], None],
         aside: Container[str],
     ) -> None:
-        """After a bug in the cell it calls `on_failed`, which must `close` it. It loads no job in `aside`."""
+        """After a bug in the scheduler it calls `on_failed`, which must `close` it. It loads no
+        job in `aside`."""
         self._task, self._port, self._on_failed = task, port, on_failed
         self._loop = asyncio.get_running_loop()
-        self.cell = Cell(reducer.ports.random.getrandbits(62) + 1, port.now())
+        self.scheduler = Scheduler(reducer.ports.random.getrandbits(62) + 1, port.now())
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
-        self.jobs: LedJobs = LedJobs(task, reducer, self.cell, self._store, self._change, aside)
-        self._loans, self.heard_at = Borrower(task, self.cell, port), port.now()
+        self.jobs: LedJobs = LedJobs(task, reducer, self.scheduler, self._store, self._change, aside)
+        self._loans, self.heard_at = Borrower(task, self.scheduler, port), port.now()
         self._inbox, self._inbox_bytes = deque[Frames](), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
         self._has_news = False  # so its next turn is due already
         self._is_answering = self._is_closed = False
-        self._judging = Judging(task, port, self.cell.judge, self._change)
+        self._judging = Judging(task, port, self.scheduler.judge, self._change)
         self.set_verdicts(port.verdicts.all)
 
     def close(self) -> None:
@@ -77,7 +78,7 @@ class Leader:
         self._contain(partial(self._loans.hear, allowance))
 
     def set_verdicts(self, verdicts: Sequence[Verdict]) -> None:
-        self._change(partial(self.cell.set_verdicts, verdicts))
+        self._change(partial(self.scheduler.set_verdicts, verdicts))
 
     def _contain(self, work: Callable[[float], None]) -> None:
         if not self._is_closed:
@@ -115,7 +116,7 @@ class Leader:
         if self._inbox:
             self._has_news = True
             self._turn_in(0)
-        if changes := self.cell.turn(now):
+        if changes := self.scheduler.turn(now):
             self._store.write(changes)
         self._answer(now)
         self._loans.ask(now)
@@ -133,12 +134,12 @@ class Leader:
     def _hear(self, inbox: Frames, now: float) -> None:
         sizes = np.fromiter(map(len, inbox.frames), np.intp, len(inbox.frames))
         frames = Messages(np.array(inbox.links, np.uint64), sizes, b"".join(inbox.frames))
-        self.cell.hear(frames, inbox.hellos, now)
+        self.scheduler.hear(frames, inbox.hellos, now)
         if inbox.closed:
-            self.cell.on_closed(inbox.closed)
+            self.scheduler.on_closed(inbox.closed)
 
     def _on_saved(self, jobs: Tokens, number: int) -> None:
-        self._contain(partial(self.cell.on_saved, jobs, number))
+        self._contain(partial(self.scheduler.on_saved, jobs, number))
         if not self._is_answering:
             self._is_answering = True
             wait_s = GATHER_SHARE * (self._pace.gap_s - TURN_S)
@@ -146,7 +147,7 @@ class Leader:
 
     def _answer(self, now: float) -> None:
         self._is_answering = False
-        links, sizes, data = self.cell.answers(now)
+        links, sizes, data = self.scheduler.answers(now)
         by_gate, start = defaultdict[int, list[tuple[int, bytes]]](list), 0
         for link, size in zip(links.tolist(), sizes.tolist(), strict=True):
             by_gate[link >> GATE_SHIFT].append((link, data[start : start + size]))

@@ -1,4 +1,5 @@
-"""Keeps a cell's jobs in step with the store: it loads each open job, and again after a redo or a rival."""
+"""Keeps a scheduler's jobs in step with the store: it loads each open job, and again after a redo
+or a rival."""
 
 import asyncio
 from collections.abc import Callable, Container, Iterable
@@ -8,7 +9,6 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from clippool.cell.interface import Scheduler
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.load_queue import LoadQueue
 from clippool.model.draws import job_token
@@ -18,6 +18,7 @@ from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.reports.values import Entry
 from clippool.protocol.timing import SLOW_TICK_S, backoff_s
 from clippool.reducer.process import Reducer
+from clippool.scheduler.interface import Driven
 
 # After another leader has fenced a job. The wait doubles each time, so that one of the two gets work done.
 FENCED_S, MAX_FENCED_S = 0.1, 3.0
@@ -28,7 +29,7 @@ MAX_LOOK_UPS = 64  # at once
 class _Job:
     entry: Entry
     announced: int  # the latest generation that a replica has told of
-    generation: int | None = None  # that the cell has. None while it is being loaded
+    generation: int | None = None  # that the scheduler has. None while it is being loaded
     fenced: int = 0  # times
     allowed: frozenset[str] = frozenset()  # versions of its task's code
     deadline_s: float = 0  # if it was lengthened
@@ -39,18 +40,24 @@ class LedJobs:
         self,
         task: str,
         reducer: Reducer,
-        cell: Scheduler,
+        scheduler: Driven,
         store: DrawStore,
         change: Callable[[Callable[[float], None]], None],
         aside: Container[str] = (),
     ) -> None:
-        """`change` makes a call to the cell, with the time. A job in `aside` waits for `resume`."""
-        self._task, self._reducer, self._cell, self._store, self._change = task, reducer, cell, store, change
+        """`change` makes a call to the scheduler, with the time. A job in `aside` waits for `resume`."""
+        self._task, self._reducer, self._scheduler, self._store, self._change = (
+            task,
+            reducer,
+            scheduler,
+            store,
+            change,
+        )
         self._jobs: dict[int, _Job] = {}  # by token
         self._tokens: dict[str, int] = {}  # by id
         self._sought: set[int] = set()
         self._queue, self._aside = LoadQueue(), aside
-        self.adding: str | None = None  # the job that the cell is taking up at this moment
+        self.adding: str | None = None  # the job that the scheduler is taking up at this moment
         self._may_load = self._is_closed = False
 
     def __len__(self) -> int:
@@ -63,7 +70,7 @@ class LedJobs:
         return job_id in self._tokens and self.token_of(job_id) is None
 
     def token_of(self, job_id: str) -> int | None:
-        """If the cell has that job now."""
+        """If the scheduler has that job now."""
         token = self._tokens.get(job_id)
         return token if token is not None and self._jobs[token].generation is not None else None
 
@@ -110,7 +117,7 @@ class LedJobs:
         if (token := self._tokens.pop(job_id, None)) is not None:
             del self._jobs[token]
             self._store.drop(token)
-            self._change(partial(self._cell.remove, token))
+            self._change(partial(self._scheduler.remove, token))
 
     def on_lost(self, token: int, outcome: Outcome) -> None:
         if not (job := self._jobs.get(token)):
@@ -127,7 +134,7 @@ class LedJobs:
     def _reload(self, token: int, job: _Job, wait_s: float = 0) -> None:
         job.generation = None
         self._store.drop(token)
-        self._change(partial(self._cell.suspend, token))
+        self._change(partial(self._scheduler.suspend, token))
         self._reducer.tasks.spawn(self._load(token, job, wait_s))
 
     async def _load(self, token: int, job: _Job, wait_s: float = 0) -> None:
@@ -154,14 +161,14 @@ class LedJobs:
                 note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
                 loaded = loaded._replace(allowed=job.allowed, note=note)
             self.adding = job.entry.id
-            self._change(partial(self._cell.add, loaded))
+            self._change(partial(self._scheduler.add, loaded))
             self.adding = None
             if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
                 self._reload(token, job)
 
     def look_up_unknown(self) -> None:
         """Workers hold draws of jobs that no replica has announced, as when they closed under a leader."""
-        if self._may_load and (unknown := self._cell.unknown_jobs()):
+        if self._may_load and (unknown := self._scheduler.unknown_jobs()):
             unsought = sorted(unknown.keys() - self._jobs.keys() - self._sought)
             for token in islice(unsought, MAX_LOOK_UPS - len(self._sought)):
                 self._sought.add(token)
@@ -185,4 +192,4 @@ class LedJobs:
         ):
             self.on_open(found, 0)
         if token not in self._jobs:
-            self._change(partial(self._cell.remove, token))
+            self._change(partial(self._scheduler.remove, token))

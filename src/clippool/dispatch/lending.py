@@ -4,12 +4,12 @@ import math
 from dataclasses import dataclass
 from random import Random
 
-from clippool.cell.cell import Cell
-from clippool.cell.limits import Use
 from clippool.dispatch import relayed
 from clippool.dispatch.loans import GATHER_S, LOAN_S, UNLIMITED, Allowance, Demand, Keeper, Loan
 from clippool.dispatch.port import SchedulingPort
 from clippool.reducer import contained
+from clippool.scheduler.limits import Use
+from clippool.scheduler.scheduler import Scheduler
 
 ASK_EVERY_S, READ_EVERY_S = 0.09, 0.5
 
@@ -25,22 +25,22 @@ class _Route:
 class Borrower:
     """One leader's loans."""
 
-    def __init__(self, task: str, cell: Cell, port: SchedulingPort) -> None:
-        self._task, self._cell, self._port, self._ask_at = task, cell, port, -math.inf
+    def __init__(self, task: str, scheduler: Scheduler, port: SchedulingPort) -> None:
+        self._task, self._scheduler, self._port, self._ask_at = task, scheduler, port, -math.inf
         self._routes: dict[str, _Route] = {}  # by limit
 
     def ask(self, now: float) -> None:
         """Call it every turn. A limit that no job names any more is given back, and then forgotten."""
         if now < self._ask_at:
             return
-        uses, places, self._ask_at = self._cell.limit_uses(now), self._port.places, now + ASK_EVERY_S
+        uses, places, self._ask_at = self._scheduler.limit_uses(now), self._port.places, now + ASK_EVERY_S
         for name in sorted(uses.keys() | self._routes.keys()):
             keeper = places.keeper_of(name)
             route = self._routes.setdefault(name, _Route(Loan(), keeper, places.moved_at, now))
             if keeper != route.keeper:
                 route.keeper, route.since = keeper, now
             running, wanted = uses.get(name, Use(0, 0))
-            demand = route.loan.demand(name, self._task, self._cell.leader_id, running, wanted, now)
+            demand = route.loan.demand(name, self._task, self._scheduler.leader_id, running, wanted, now)
             demand.routed_s = now - route.since
             if keeper:
                 self._port.send(keeper, relayed.encode(demand))
@@ -50,9 +50,9 @@ class Borrower:
                 del self._routes[name]
 
     def hear(self, allowance: Allowance, now: float) -> None:
-        if allowance.leader == self._cell.leader_id and (route := self._routes.get(allowance.limit)):
+        if allowance.leader == self._scheduler.leader_id and (route := self._routes.get(allowance.limit)):
             route.loan.hear(allowance)
-            self._cell.allow(allowance.limit, route.loan.allowed, route.loan.lapses_at, now)
+            self._scheduler.allow(allowance.limit, route.loan.allowed, route.loan.lapses_at, now)
 
 
 class Keepers:

@@ -32,7 +32,7 @@ class FleetView(msgspec.Struct, frozen=True):
     workers: int | None = None  # the live ones that may run it; None if the scheduler did not answer
     slow_workers: list[str] = []
     running: list[RunningRollout] = []  # of the shard that was asked about
-    waiting_for: str | None = None  # why its cell gives it no grants
+    waiting_for: str | None = None  # why its scheduler gives it no grants
 
 
 class Listener(JobListener, Protocol):

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from clippool.cell.interface import TURN_S
 from clippool.dispatch.loans import Allowance, Demand
+from clippool.scheduler.interface import TURN_S
 from clippool.wire.fleet import Hello
 from clippool.wire.parity import Asker, Piece
 from clippool.wire.work import Mailbox

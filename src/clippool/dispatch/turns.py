@@ -8,7 +8,7 @@ cost only that second wait.
 
 import math
 
-from clippool.cell.interface import TURN_S
+from clippool.scheduler.interface import TURN_S
 
 GAPS_S = TURN_S, 2 * TURN_S, 4 * TURN_S  # each is a multiple of the one before
 LEADER_AFTER = 0.1  # of the gap

@@ -20,9 +20,9 @@ import msgspec
 import uvloop
 
 from clippool import __version__
-from clippool.dispatch.cells import Cells
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.record import Record
+from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
@@ -123,7 +123,7 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, FleetPort]:
     router = Router(Auth(settings.tokens, secret=settings.secret))
     port, access = SchedulingPort(reducer), Access(reducer)
-    scheduling = Cells(reducer, port)
+    scheduling = Scheduling(reducer, port)
     router.add([*reports.routes(reducer), *rollouts.routes(reducer), *packed.routes(reducer)])
     router.add(jobs.routes(reducer, JobReader(reducer, scheduling.fleet, scheduling.backlog), access))
     router.add(job_tokens.routes(reducer, settings.secret))

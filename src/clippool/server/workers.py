@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from clippool.dispatch.cells import Cells
+from clippool.dispatch.scheduling import Scheduling
 from clippool.model.codec import to_json
 from clippool.model.errors import Conflict
 from clippool.model.fleet import WorkerList
@@ -16,7 +16,7 @@ from clippool.server.access import Access
 from clippool.server.routing import Request, Response, Route
 
 
-def routes(scheduling: Cells, reducer: Reducer, access: Access) -> list[Route]:
+def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Route]:
     async def workers(request: Request) -> Response:
         fleet = msgspec.json.decode(await scheduling.workers(), type=WorkerList)
         fleet = WorkerList(with_doubts(fleet.workers, reducer.state.doubts.findings.values()), fleet.partial)

@@ -10,11 +10,11 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from clippool.cell.trials import FIRST_TRIAL
 from clippool.model.causes import Cause
+from clippool.scheduler.trials import FIRST_TRIAL
 from clippool.wire.fleet import Brief, Happened
 from clippool.wire.work import Form
-from clippool.worker.seated.messages import Ended, Event, Gave, Grant, Linked, Orders, Started, Step, Stepped
+from clippool.worker.messages import Ended, Event, Gave, Grant, Linked, Orders, Started, Step, Stepped
 
 
 class Rollouts(Protocol):

@@ -15,9 +15,9 @@ from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
 from clippool.simulate.slots import Rollouts, Slots
 from clippool.wire.work import Form, WorkerInfo
-from clippool.worker.seated.lanes import Spawn, Tell
-from clippool.worker.seated.machine import Send, WorkerMachine
-from clippool.worker.seated.messages import Loaded
+from clippool.worker.lanes import Spawn, Tell
+from clippool.worker.machine import Send, WorkerMachine
+from clippool.worker.messages import Loaded
 
 LAST_WORDS_S = 1.0  # for the last frame to go
 TIMER_GRAIN_S = 0.001  # the event loop's timers count whole milliseconds

@@ -14,9 +14,9 @@ from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
 from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
+from clippool.worker.agent import Worker
 from clippool.worker.names import claim_name
 from clippool.worker.parity_peers import ParityPeers, address_towards
-from clippool.worker.seated.agent import Worker
 
 MAX_PROCESSES = 512
 ROUTE_AGAIN_S = 1

@@ -4,8 +4,8 @@ import math
 import statistics
 from collections import Counter, defaultdict
 
-from clippool.cell.trials import FIRST_TRIAL
 from clippool.model.censoring import MIN_AGE_S
+from clippool.scheduler.trials import FIRST_TRIAL
 
 AGE_SLACK_S = 1.0  # a worker starts a run's clock a little before the function logs its start
 

@@ -9,7 +9,7 @@ import time
 
 import clippool
 from clippool.model.shard import InOrder
-from clippool.worker.seated.child.run import current_run
+from clippool.worker.child.run import current_run
 
 PASS_S, FAIL_S = (0.1, 0.3), (0.6, 1.2)
 

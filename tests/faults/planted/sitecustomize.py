@@ -95,7 +95,7 @@ def no_catch_up():
 
 def losses_denied():
     """A lost draw is saved as one that never began."""
-    from clippool.cell import ending
+    from clippool.scheduler import ending
 
     def deny(state, rows, cause, due_at, **_):
         return ending.deny(state, rows, due_at)

@@ -41,7 +41,7 @@ class Connection:
         self.is_troubled.set()
 
     def _take(self, task, frame):
-        gate = self.process.reducer.cells.gate
+        gate = self.process.reducer.scheduling.gate
         if task not in self._links:
             self._links[task] = gate.open(task, self.worker.stamp, _Channel(self, task))
         gate.take(self._links[task], frame)
@@ -51,7 +51,7 @@ class Connection:
         self._timer = self.worker.loop.call_later(PATIENCE_S, self.is_troubled.set)
 
     def check_fit(self, then):
-        self.down(self.close if self.process.reducer.cells.gate.is_cut_off else then)
+        self.down(self.close if self.process.reducer.scheduling.gate.is_cut_off else then)
 
     def up(self, work, *args):
         self._carry(self.process.loop, "up", work, args)

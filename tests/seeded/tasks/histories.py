@@ -9,11 +9,11 @@ from collections import Counter
 
 import pytest
 
-from clippool.cell.silence import RESTART_LEASE_S
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
 from clippool.protocol.placement.partitions import node_of
+from clippool.scheduler.silence import RESTART_LEASE_S
 from tests.seeded.fakes import Weather
 from tests.seeded.tasks.history import TASK, History
 from tests.seeded.tasks.nodes import leaders_of
@@ -51,10 +51,10 @@ class LeaderHoldsAnOldHello(History):
 
     async def unfold(self):
         await self.begin(3, 2, shards=12, gate=2)
-        leaders = self._world.processes["n1/0"].reducer.cells.leaders
+        leaders = self._world.processes["n1/0"].reducer.scheduling.leaders
         with self.dropping("Claim", by="n1"), self.dropping("Claim", "Write", to="n1"):
             self._faults.steer(lambda name: "n0/0" if name == "n0/0" else "n1/0")
-            await self.until(lambda: TASK in leaders and len(leaders[TASK].cell.statuses(0)) == 3)
+            await self.until(lambda: TASK in leaders and len(leaders[TASK].scheduler.statuses(0)) == 3)
             await asyncio.sleep(0.2)
             self._faults.steer(lambda name: "n1/0" if name == "n1/0" else "n0/0")
             await self.more_scores(8)
@@ -367,8 +367,12 @@ class LinkIsCutOneWay(History):
         workers = [self._fleet.add(shape=(1, 12), gate=gate) for gate in range(3)]
         await asyncio.sleep(8)
         for task in tasks:
-            [process] = (one for one in self._world.processes.values() if task in one.reducer.cells.leaders)
-            assert len(process.reducer.cells.leaders[task].cell.statuses(process.loop.time())) == len(workers)
+            [process] = (
+                one for one in self._world.processes.values() if task in one.reducer.scheduling.leaders
+            )
+            assert len(
+                process.reducer.scheduling.leaders[task].scheduler.statuses(process.loop.time())
+            ) == len(workers)
         assert all(story.closed for story in self.stories)
         self._world.cuts.subtract(self.cut)
 

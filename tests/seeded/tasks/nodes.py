@@ -1,13 +1,13 @@
-"""Gives each reducer its real gate and leaders, and watches the cells that they drive."""
+"""Gives each reducer its real gate and leaders, and watches the schedulers that they drive."""
 
 from contextlib import contextmanager
 from unittest.mock import patch
 
-from clippool.cell.cell import Cell
 from clippool.dispatch import leader, port
-from clippool.dispatch.cells import Cells
 from clippool.dispatch.leadership import Leadership
+from clippool.dispatch.scheduling import Scheduling
 from clippool.reducer import contained
+from clippool.scheduler.scheduler import Scheduler
 from clippool.server.reading import JobReader
 from tests.seeded.loop import Violation
 
@@ -27,21 +27,21 @@ class Steerable(Leadership):
 def serve(process):
     reducer = process.reducer
     with patch.object(port, "Leadership", lambda _: Steerable(process)):
-        reducer.cells = Cells(reducer, port.SchedulingPort(reducer))
-    reducer.reading = JobReader(reducer, reducer.cells.fleet)
+        reducer.scheduling = Scheduling(reducer, port.SchedulingPort(reducer))
+    reducer.reading = JobReader(reducer, reducer.scheduling.fleet)
 
 
 def leaders_of(world, task):
-    """The processes that have a cell with jobs of this task."""
+    """The processes that have a scheduler with jobs of this task."""
     started = (one for one in world.processes.values() if one.reducer)
-    return [one for one in started if (found := one.reducer.cells.leaders.get(task)) and found.jobs]
+    return [one for one in started if (found := one.reducer.scheduling.leaders.get(task)) and found.jobs]
 
 
 @contextmanager
 def watched(world, on_changes):
-    """A reducer would carry on after a bug in its cell, which would hide it."""
+    """A reducer would carry on after a bug in its scheduler, which would hide it."""
 
-    class Checked(Cell):
+    class Checked(Scheduler):
         def turn(self, now):
             if changes := super().turn(now):
                 on_changes(self, changes, now)
@@ -58,5 +58,5 @@ def watched(world, on_changes):
         failure.__cause__ = None if failure is error else error
         world.scheduler.fail(failure)
 
-    with patch.object(leader, "Cell", Checked), patch.object(contained, "note", fail):
+    with patch.object(leader, "Scheduler", Checked), patch.object(contained, "note", fail):
         yield

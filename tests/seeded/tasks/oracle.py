@@ -59,15 +59,15 @@ class DrawOracle(DeletionOracle):
 
     # Leaders. What they decide is noted only to date it, and to know who decided.
 
-    def on_changes(self, cell, changes, now):
+    def on_changes(self, scheduler, changes, now):
         ended = changes.rows["stage"] > Stage.GRANTED
         has_losses = (changes.rows["stage"] == Stage.LOST).any()
-        slow = {one.name for one in cell.statuses(now) if one.standing == "slow"} if has_losses else ()
+        slow = {one.name for one in scheduler.statuses(now) if one.standing == "slow"} if has_losses else ()
         for token, row in zip(changes.jobs[ended].tolist(), changes.rows[ended], strict=True):
             story, name = self._by_token[token], changes.runners[row["runner"].item()].name
             key, stage = (row["rollout"].item(), row["draw"].item()), Stage(row["stage"])
             said = stage, row["cause"].item(), row["seconds"].item()
-            verdict = Verdict(*said, self._world.now, cell.leader_id, name in slow)
+            verdict = Verdict(*said, self._world.now, scheduler.leader_id, name in slow)
             self._world.trace(f"leader: {story.id} draw {key[0]}.{key[1]} on {name}: {verdict}")
             story.verdicts.setdefault(key, []).append(verdict)
 

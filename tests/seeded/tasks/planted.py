@@ -6,11 +6,6 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.cell import ending, loading, matching, silence
-from clippool.cell.cell import Cell
-from clippool.cell.journal import Journal
-from clippool.cell.tables import ALL_SAVED
-from clippool.cell.trials import FIRST_TRIAL
 from clippool.model.draws import Stage
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.draws import intake
@@ -18,6 +13,11 @@ from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading
 from clippool.protocol.job import outcome
 from clippool.protocol.reports import drawn, drawn_cells, drawn_fold
+from clippool.scheduler import ending, loading, matching, silence
+from clippool.scheduler.journal import Journal
+from clippool.scheduler.scheduler import Scheduler
+from clippool.scheduler.tables import ALL_SAVED
+from clippool.scheduler.trials import FIRST_TRIAL
 from clippool.wire.fleet import Do
 from tests.seeded.planted import Bug
 from tests.seeded.tasks.truth import Run
@@ -52,20 +52,20 @@ def denies_lost_draws(real, state, rows, cause, due_at, **_):
     return ending.deny(state, rows, due_at)
 
 
-def _as_if_saved(real, cell, now, kind):
-    draws = cell._state.draws
+def _as_if_saved(real, scheduler, now, kind):
+    draws = scheduler._state.draws
     draws.number[draws.owed == kind.value] = 0
-    return real(cell, now)
+    return real(scheduler, now)
 
 
-@planted(Cell, "answers", "unsaved grant")
-def sends_a_grant_before_it_is_saved(real, cell, now):
-    return _as_if_saved(real, cell, now, Do.GRANT)
+@planted(Scheduler, "answers", "unsaved grant")
+def sends_a_grant_before_it_is_saved(real, scheduler, now):
+    return _as_if_saved(real, scheduler, now, Do.GRANT)
 
 
-@planted(Cell, "answers", "early receipt|lost acknowledged score")
-def sends_a_receipt_before_the_save(real, cell, now):
-    return _as_if_saved(real, cell, now, Do.FORGET)
+@planted(Scheduler, "answers", "early receipt|lost acknowledged score")
+def sends_a_receipt_before_the_save(real, scheduler, now):
+    return _as_if_saved(real, scheduler, now, Do.FORGET)
 
 
 @planted(intake, "_votes_on", "granted twice|unsaved grant|unlisted draw")

@@ -191,7 +191,7 @@ class Teams:
         self._world.trace(f"operator: ban {name}")
         times = self._oracle.bans.setdefault(name, [self._world.now, math.inf])
         body, nonce = to_json(WorkerChoice(worker=name)), f"{self._random.getrandbits(64):x}"
-        if not isinstance(await self._ask(story, lambda one: one.cells.ban(body, nonce)), ClippoolError):
+        if not isinstance(await self._ask(story, lambda one: one.scheduling.ban(body, nonce)), ClippoolError):
             times[1] = min(times[1], self._world.now)
             self._world.trace(f"operator: has banned {name}")
             self._world.counts["bans"] += 1

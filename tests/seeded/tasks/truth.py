@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from clippool.cell.trials import FIRST_TRIAL
+from clippool.scheduler.trials import FIRST_TRIAL
 from clippool.wire.fleet import Happened
 from tests.seeded.story import Story
 

@@ -10,13 +10,13 @@ from clippool.model.draws import Runner
 from clippool.model.spec import key_of
 from clippool.wire.fleet import Happened
 from clippool.wire.work import WorkerInfo
-from clippool.worker.seated.messages import Ended
+from clippool.worker.messages import Ended
 from tests.seeded.fakes import Weather
 from tests.seeded.loop import Loop
 from tests.seeded.tasks.connection import stay_connected
 from tests.seeded.tasks.truth import Run, Spells
-from tests.worker.seated.virtual import VirtualWorker
-from tests.worker.seated.virtual_shards import VirtualShardWorker
+from tests.worker.parts.virtual import VirtualWorker
+from tests.worker.parts.virtual_shards import VirtualShardWorker
 
 TASKS = "evaluation:play", "evaluation:grade"
 ZONES, MAX_REDUCERS = 3, 12

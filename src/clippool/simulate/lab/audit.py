@@ -10,7 +10,6 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.cell.silence import LEASE_S
 from clippool.client import AsyncClient
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError
@@ -18,6 +17,7 @@ from clippool.model.job import Job, Result
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.report import CountedReport
 from clippool.pooling import pool
+from clippool.scheduler.silence import LEASE_S
 from clippool.simulate.gates import why_not_pooled
 from clippool.simulate.lab.draws import DRAW, INTERRUPTED, SCORED, Draws, read_draws
 from clippool.simulate.lab.ideal import Planned

@@ -9,8 +9,8 @@ from typing import Any, BinaryIO
 
 import numpy as np
 
-from clippool.cell.trials import FIRST_TRIAL
 from clippool.client.transport.address import Access
+from clippool.scheduler.trials import FIRST_TRIAL
 from clippool.simulate.lab.draws import INTERRUPTED, SCORED, STOPPED, pack_draw
 from clippool.simulate.lab.load import Clock, Strain, first_of, until_told
 from clippool.simulate.lab.machines import Life, Machine, machines_of
@@ -20,7 +20,7 @@ from clippool.simulate.processes import wait_for_start
 from clippool.simulate.worker import SimulatedWorker
 from clippool.wire.fleet import Brief
 from clippool.wire.work import WorkerInfo
-from clippool.worker.seated.messages import Grant
+from clippool.worker.messages import Grant
 
 LINK_DELAY_SHARDS = 5  # a slow link holds each message for as long as this many shards take
 

@@ -1,0 +1,197 @@
+"""This reducer's part in scheduling: its gate, and a leader for each task that hashes to it."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from clippool.dispatch import relayed
+from clippool.dispatch.credentials import Credentials
+from clippool.dispatch.gate import Gate
+from clippool.dispatch.leader import Leader
+from clippool.dispatch.lending import Keepers
+from clippool.dispatch.loans import Allowance, Demand
+from clippool.dispatch.operators import Operators
+from clippool.dispatch.pieces import Pieces
+from clippool.dispatch.port import FleetView, SchedulingPort
+from clippool.dispatch.quarantine import Quarantine
+from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
+from clippool.model.backlog import Backlog
+from clippool.model.errors import Unavailable
+from clippool.model.spec import Spec
+from clippool.protocol.reports.values import Entry
+from clippool.reducer.process import Reducer
+from clippool.scheduler.interface import GATE_SHIFT
+
+UPKEEP_S = 1.0
+RETIRE_AFTER_S = 60.0  # with no jobs and no frames
+RESTART_AFTER_S = 1.0  # a scheduler that has failed
+STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 1.0, 0.25
+
+encode = msgspec.json.Encoder().encode
+logger = logging.getLogger(__name__)
+
+
+class _Question(msgspec.Struct, array_like=True):
+    """About one job, or with no task about all workers. The answer is JSON."""
+
+    task: str = ""
+    job: str = ""
+    shard: int | None = None  # whose running draws are wanted
+    is_of_backlog: bool = False
+
+
+class Scheduling(Operators):
+    """Make it inside a running event loop."""
+
+    def __init__(self, reducer: Reducer, port: SchedulingPort) -> None:
+        super().__init__(port, reducer.ports.random)
+        self.gate = Gate(port, Credentials(reducer), self._random.getrandbits(64 - GATE_SHIFT))
+        self.leaders: dict[str, Leader] = {}  # by task
+        self._reducer, self._keepers = reducer, Keepers(port, self._random)
+        self._pieces = Pieces(self.gate)
+        self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
+        self._failed: set[str] = set()
+        self._quarantines: dict[str, Quarantine] = {}  # by task
+        port.verdicts.on_change = self._on_verdicts
+        port.listen(self)
+
+    def _is_here(self, task: str) -> bool:
+        return self._port.places.owner_of(task) == self._port.name
+
+    def _leader_of(self, task: str) -> Leader | None:
+        """Others may see a task move here first. Until this reducer does, its scheduler loads nothing."""
+        if task not in self.leaders and task not in self._failed:
+            on_failed, aside = partial(self._fail, task), self._quarantines.setdefault(task, Quarantine())
+            leader = self.leaders[task] = Leader(task, self._reducer, self._port, on_failed, aside)
+            if self._is_here(task):
+                leader.jobs.begin()
+            else:
+                self._early[task] = self._port.now()
+            self._reducer.tasks.once("leaders", self._keep_up)
+        return self.leaders.get(task)
+
+    def _drop(self, task: str) -> None:
+        self._quarantines.pop(task, None)
+        self._early.pop(task, None)
+        if leader := self.leaders.pop(task, None):
+            if leader.jobs:
+                self._port.note_forgotten()
+            leader.close()
+
+    def _fail(self, task: str) -> None:
+        def restart() -> None:
+            self._failed.discard(task)
+            self._port.note_forgotten()
+
+        quarantine = self._quarantines[task]
+        if leader := self.leaders.get(task):  # unless it failed as it was made
+            quarantine.on_failed(leader.jobs.ids(), leader.jobs.adding, self._port.now())
+        self._drop(task)
+        self._quarantines[task] = quarantine
+        self._failed.add(task)
+        asyncio.get_running_loop().call_later(RESTART_AFTER_S, restart)
+
+    async def _keep_up(self) -> None:
+        while True:
+            await asyncio.sleep(UPKEEP_S)
+            self._pieces.tidy(now := self._port.now())
+            for task, leader in list(self.leaders.items()):
+                is_idle = not leader.jobs and now - leader.heard_at > RETIRE_AFTER_S
+                if is_idle or now - self._early.get(task, now) > UPKEEP_S:
+                    self._drop(task)
+                else:
+                    leader.jobs.resume(self._quarantines[task].review(leader.jobs.is_loading, now))
+
+    def _on_verdicts(self) -> None:
+        for leader in list(self.leaders.values()):
+            leader.set_verdicts(self._verdicts.all)
+
+    # The port's `Listener`
+
+    def on_job(self, entry: Entry, generation: int, versions: frozenset[str], deadline_s: float) -> None:
+        if entry.spec.task and (leader := self._leader_of(entry.spec.task)):
+            leader.jobs.on_open(entry, generation)
+            leader.jobs.on_loosened(entry.id, versions, deadline_s)
+
+    def on_closed(self, job: str) -> None:
+        for leader in list(self.leaders.values()):
+            leader.jobs.on_closed(job)
+        for quarantine in self._quarantines.values():
+            quarantine.on_closed(job)
+
+    def on_moved(self) -> None:
+        for task, leader in list(self.leaders.items()):
+            if self._is_here(task):
+                self._early.pop(task, None)
+                leader.jobs.begin()
+            elif task not in self._early:
+                logger.info("the scheduler of task %s has left this reducer", task)
+                self._drop(task)
+        self.gate.on_moved()
+
+    def on_letters(self, sender: str, frame: bytes) -> None:
+        try:
+            message = relayed.decode(frame)
+        except msgspec.DecodeError as error:
+            logger.warning("ignored the frames of %s: %s", sender, error)
+            return
+        if isinstance(message, Answers):
+            self.gate.on_answers(message)
+        elif isinstance(message, Demand):
+            self._keepers.hear(sender, message)
+        elif isinstance(message, Peers):
+            self.gate.on_peers(message)
+        elif isinstance(message, Frames):
+            if leader := (self._leader_of if message.links else self.leaders.get)(message.task):
+                leader.hear(sender, message)
+        elif leader := self.leaders.get(message.task):
+            if isinstance(message, Allowance):
+                leader.on_allowance(message)
+            elif isinstance(message, Carried):
+                self._pieces.add(message, leader.scheduler.leader_id, self._port.now())
+            else:
+                self._port.send(
+                    sender, relayed.encode(Peers(message.link, leader.scheduler.peers_of(message.asker)))
+                )
+
+    async def on_ask(self, body: bytes) -> bytes:
+        question, now = msgspec.msgpack.decode(body, type=_Question), self._port.now()
+        if not question.task:
+            here = [leader for task, leader in self.leaders.items() if task not in self._early]
+            return encode([status for leader in here for status in leader.scheduler.statuses(now)])
+        leader = self.leaders.get(question.task)
+        if not leader or (token := leader.jobs.token_of(question.job)) is None:
+            quarantine = self._quarantines.get(question.task)
+            view = FleetView(waiting_for=quarantine.waiting_for(question.job) if quarantine else None)
+            return encode(None if question.is_of_backlog else view)
+        scheduler = leader.scheduler
+        if question.is_of_backlog:
+            return encode(scheduler.backlog(token, now))
+        if question.shard is not None:
+            return encode(FleetView(running=scheduler.running(token, question.shard)))
+        workers, slow = scheduler.live_workers(token, now), scheduler.slow_workers(token, now)
+        return encode(FleetView(workers, slow, waiting_for=scheduler.waiting_for(token)))
+
+    async def fleet(self, job: str, spec: Spec, shard: int | None) -> FleetView:
+        reducer = self._port.places.owner_of(task := spec.task or "")
+        answer = reducer and await self._ask(reducer, _Question(task, job, shard), FLEET_TIMEOUT_S)
+        return msgspec.json.decode(answer, type=FleetView) if answer else FleetView()
+
+    async def backlog(self, task: str, job: str) -> Backlog | None:
+        """None if the task's leader does not answer, or does not have the job yet."""
+        reducer = self._port.places.owner_of(task)
+        answer = reducer and await self._ask(reducer, _Question(task, job, None, True), FLEET_TIMEOUT_S)
+        found: Backlog | None = msgspec.json.decode(answer, type=Backlog | None) if answer else None
+        return found
+
+    async def _statuses(self) -> list[bytes | None]:
+        asked = (self._ask(one, _Question(), STATUSES_TIMEOUT_S) for one in self._port.live_reducers())
+        return await asyncio.gather(*asked)
+
+    async def _ask(self, reducer: str, question: _Question, timeout_s: float) -> bytes | None:
+        with suppress(Unavailable):
+            return await self._port.ask(reducer, msgspec.msgpack.encode(question), timeout_s)
+        return None

@@ -1,0 +1,147 @@
+"""Says who is a suspect, and checks by replays those that an ended job must wait for."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.model.fleet import Subject
+from clippool.model.scopes import is_local, may_testify, owner_in, team_in
+from clippool.scheduler import ranks
+from clippool.scheduler.columns import Array, totals, where
+from clippool.scheduler.dealing import are_present
+from clippool.scheduler.replays import CONTROLS, Replays, exhibit_of
+from clippool.scheduler.state import State
+from clippool.scheduler.tables import ACTIVE, JOB_MARKS
+
+CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
+# The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
+SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 2.0  # the last is taken off for a worker with no record yet
+CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
+MATCHED_SETS = 32  # or has always scored just as its controls, as with honoured seeds. No bet loses on a tie
+MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
+RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
+BUDGET, MAX_CREDIT = 0.005, 1_000  # replays for each draw that counts, and how many may be saved up or owed
+FREE_DRAWS = 20  # for so many of a suspect's draws, a job waits for others to bring evidence, with no replays
+
+
+def level(state: State) -> float:
+    return CONVICTED + math.log(max(state.workers.count / USUAL_WORKERS, 1))
+
+
+def are_suspects(state: State) -> Array:
+    """By account."""
+    accounts, workers = state.accounts, state.workers
+    least = np.full(accounts.capacity, SUSPECTED + math.log(max(workers.count, 1)))
+    least -= NEW * (accounts.units < RECORD_UNITS)
+    if len(high := where((accounts.level >= LEAST_SUSPECTED) & (accounts.unit > 1))):
+        forms = {(one.name, one.team): one.form for one in workers.info[workers.kind > 0]}
+        is_cheap = [
+            forms.get((name, team_in(scope))) == "generator" for name, scope in accounts.subject[high]
+        ]
+        least[high] -= np.log(accounts.unit[high]) * is_cheap
+    return accounts.level >= np.maximum(least, np.maximum(accounts.checked + CLEARED, LEAST_SUSPECTED))
+
+
+def worker_of(state: State, subject: Subject) -> int:
+    """Its latest run, if that is present."""
+    workers, account = state.workers, state.accounts.rows.get((subject[0], team_in(subject[1])), -1)
+    own = where(are_present(state) & (workers.account == account))
+    return int(own[workers.joined_at[own].argmax()]) if len(own) else 0
+
+
+class _Check(NamedTuple):
+    replays: Replays
+    page: int
+    token: int  # of the held job that it replays
+    first_level: float
+
+
+class Checks:
+    def __init__(self, state: State, convict: Callable[[int, int, int, int, int, float], None]) -> None:
+        """`convict` takes an account, a page, a bet, a job, a group and the time."""
+        self._state, self._convict, self._credit = state, convict, float(MAX_CREDIT)
+        self._checks: dict[int, _Check] = {}  # by account
+
+    def earn(self, draws: int) -> None:
+        self._credit = min(self._credit + BUDGET * draws, MAX_CREDIT)
+
+    def review(self, now: float) -> None:
+        for account in list(self._checks):
+            if account in self._checks:
+                self._check(account, now)
+
+    def end(self, account: int) -> None:
+        if check := self._checks.pop(account, None):
+            check.replays.end(self._state)
+
+    def hold(self, account: int, may_wait: Array, has_work: Array, now: float) -> Array:
+        """By job. It begins the check, if that can be done."""
+        state = self._state
+        jobs, workers, accounts = state.jobs, state.workers, state.accounts
+        (name, scope), (page, bet) = accounts.subject[account], accounts.best(account)
+        worker, allowed = worker_of(state, (name, scope)), state.eligibility.allowed
+        slots = totals(workers.kind, workers.slots * are_present(state), len(allowed)) @ allowed
+        share = workers.slots[worker] / np.maximum(slots, 1).take(jobs.audience)
+        shift = abs(ranks.TILTS[bet]) if bet < len(ranks.TILTS) else 1
+        is_moved: Array = may_wait & (
+            share * shift * np.sqrt(jobs.size / accounts.unit[account]) >= MIN_SHIFT
+        )
+        is_moved &= allowed[workers.kind[worker], jobs.audience]
+        is_moved &= (
+            workers.has_scored[worker, np.arange(jobs.capacity) % JOB_MARKS]
+            | jobs.was_begun
+            | (jobs.generation > 0)
+        )
+        is_moved &= (jobs.pages == page).any(1)
+        if is_local(scope):
+            is_moved &= jobs.owner == state.eligibility.owners.get(owner_in(scope), -1)
+        is_free = is_moved & has_work & (now < jobs.scored_at + FREE_DRAWS * workers.usual_s[worker])
+        is_moved &= jobs.may_hedge
+        if account not in self._checks and self._credit > 0 and (is_moved > is_free).any():
+            job = where(is_moved)[jobs.size[is_moved].argmax()].item()
+            spec, metric = jobs.spec[job], jobs.pages[job].tolist().index(page)
+            exhibit = exhibit_of(state, job, state.random.choice(spec.group_index()))
+            replays = Replays(exhibit, spec, jobs.terms[job].owner, metric, scope, False)
+            if len(replays.controls(state, job, worker)) >= CONTROLS:
+                self._checks[account] = _Check(
+                    replays, page, jobs.token.item(job), accounts.level.item(account)
+                )
+        return is_free | is_moved & (account in self._checks)
+
+    def _check(self, account: int, now: float) -> None:
+        state, accounts, (replays, _, token, _) = self._state, self._state.accounts, self._checks[account]
+        job, worker = state.job_rows.get(token, 0), worker_of(state, accounts.subject[account])
+        if state.jobs.is_held[job] and state.jobs.stage[job] == ACTIVE and worker:
+            if not replays.job and self._may_go_on(account, job, worker, now):
+                replays.begin(state, worker, job, now)
+            if replays.job:
+                if granted := replays.advance(state, now):
+                    self._credit -= granted
+                    state.journal.count_runs(np.array([job]), granted)
+                return
+            accounts.checked[account] = accounts.level[account]
+        self.end(account)
+
+    def _may_go_on(self, account: int, job: int, worker: int, now: float) -> bool:
+        """Between a check's batches. It convicts the worst, who may turn out to be a control."""
+        accounts, (replays, page, _, first_level) = self._state.accounts, self._checks[account]
+        own, teams = self._state.workers.account[worker], [accounts.subject[one][1] for one in replays.won]
+        sums = {account: replays.won.get(own, 0) + accounts.evidence[account, page]}
+        for one, won in replays.won.items():
+            if one != own and all(may_testify(team, accounts.subject[one][1]) for team in teams):
+                sums[one] = won + accounts.evidence[one, page]
+        levels = {one: total.min(0).max() for one, total in sums.items()}
+        if levels[worst := max(levels, key=levels.__getitem__)] >= level(self._state):
+            group = replays.spec.group_index()[replays.exhibit.shards[0]]
+            self._convict(worst, page, int(sums[worst].min(0).argmax()), job, group, now)
+            self._credit += replays.sets * (1 + CONTROLS)
+            return False
+        # Such a worker's replays are like its other units, so they stay in its account.
+        for one in (one for one in sums if accounts.unit[one] == 1):
+            accounts.credit(np.array([one]), np.array([page]), sums[one] - accounts.evidence[one, page])
+            replays.won.pop(own if one == account else one, None)
+        may_pay = replays.sets < MAX_SETS and self._credit > -MAX_CREDIT and not replays.unscored
+        is_cleared = levels[account] <= first_level - CLEARED or replays.matched >= MATCHED_SETS
+        return may_pay and not is_cleared

@@ -1,0 +1,188 @@
+"""Which workers may run which jobs.
+
+Workers that no rule tells apart are of one *kind*, and such jobs have one *audience*. Both are few, so the
+rules are plain Python, and their answers are a small matrix. A new rule adds a field to `Terms` or `Traits`.
+"""
+
+from collections.abc import Iterable, Mapping, Set
+from itertools import repeat
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.model.fleet import Subject, Verdict
+from clippool.model.scopes import barred_from, is_barred
+from clippool.model.tokens import may_report
+from clippool.record.doubts import UNOWNED
+from clippool.scheduler.columns import Array, where
+from clippool.scheduler.tables import ACTIVE, JobTable, WorkerTable
+
+STALE_CLASSES = 16  # the kinds and audiences that may pile up beyond twice those in use
+
+
+class Terms(NamedTuple):
+    """What a job asks of its workers."""
+
+    owner: str | None
+    version: str | None
+    without: frozenset[str]
+    versions: frozenset[str] = frozenset()  # that it is tied to. With none, it takes the heaviest
+
+
+class Traits(NamedTuple):
+    """A worker's. It has its `name` only if some rule names it."""
+
+    team: str | None
+    version: str | None
+    runs_rollouts: bool  # and not whole shards
+    name: str
+    code: str  # its declared version, or else its fingerprint
+
+
+class Eligibility:
+    """Kind 0 is that of a worker that has sent no `Hello`, and audience 0 that of an unread job."""
+
+    def __init__(self, jobs: JobTable, workers: WorkerTable) -> None:
+        self._jobs, self._workers = jobs, workers
+        self.verdicts: dict[Subject, Verdict] = {}
+        self.has_narrowed = False  # some worker may hold draws that it may no longer run
+        self.avoided: Mapping[str, frozenset[str]] = {}  # by fleet, as in `record.doubts`
+        self._spared, self._present = frozenset[str](), dict[Traits, int]()
+        self._matrix: Array | None = None
+        self._heeded: tuple[Array, Array] | None = None  # the matrix, and that less the avoided workers
+        self._weights: dict[Traits, float] = {}
+        self._chosen: dict[Terms, str | None] = {}  # as the matrix has it, for the terms with no versions
+        self._renumber()
+
+    @property
+    def matrix(self) -> Array:
+        """By kind and audience: who is dealt to. Doubts never keep out half of a job's workers."""
+        if not self.avoided:
+            return self.allowed
+        if not self._heeded or self._heeded[0] is not self.allowed:
+            flags, counts = np.zeros_like(self.allowed), [0, *map(self._present.get, self._kinds, repeat(0))]
+            for terms, audience in self._audiences.items():
+                fleets = (self.avoided.get(terms.owner or one.team or UNOWNED, ()) for one in self._kinds)
+                flags[1:, audience] = [
+                    one.name in names and one.name not in self._spared
+                    for one, names in zip(self._kinds, fleets, strict=True)
+                ]
+            flags &= 2 * (counts @ (flags & self.allowed)) < counts @ self.allowed
+            self._heeded = self.allowed, self.allowed & ~flags
+        return self._heeded[1]
+
+    def avoid(self, avoided: Mapping[str, frozenset[str]], spared: Set[str], are_present: Array) -> None:
+        if avoided != self.avoided:
+            self.avoided = dict(avoided)
+            self._renumber()
+        counts = np.bincount(self._workers.kind[are_present]).tolist()
+        self._spared, self._heeded = frozenset(spared), None
+        self._present = dict(zip(self._kinds, counts[1:], strict=False))
+
+    def invited(self, job: int, versions: Set[str] = frozenset()) -> Array:
+        """By kind: who could run it but for verdicts, with one of these versions if any are given."""
+        terms = self._jobs.terms[job]
+        flags = (
+            _admits(terms, frozenset(), one) and one.code in (versions or [one.code]) for one in self._kinds
+        )
+        return np.array([False, *flags])
+
+    @property
+    def traits(self) -> list[Traits]:
+        """By kind."""
+        return [Traits(None, None, False, "", ""), *self._kinds]
+
+    @property
+    def allowed(self) -> Array:
+        """By kind and audience: whose draws may count."""
+        if self._matrix is None:
+            self._matrix = np.zeros((len(self._kinds) + 1, len(self._audiences) + 1), bool)
+            self._chosen.clear()
+            for terms, audience in self._audiences.items():
+                admitted = self._admitted(terms)
+                if not terms.versions:
+                    self._chosen[terms] = self._heaviest(admitted)
+                versions = terms.versions or {self._chosen[terms]}
+                self._matrix[[self._kinds[one] for one in admitted if one.code in versions], audience] = True
+        return self._matrix
+
+    def _admitted(self, terms: Terms) -> list[Traits]:
+        """Whatever their code."""
+        barred = barred_from(terms.owner, self.verdicts)
+        return [one for one in self._kinds if _admits(terms, barred, one)]
+
+    def _heaviest(self, kinds: list[Traits]) -> str | None:
+        """Of their versions. The one that came last wins a tie."""
+        weights = dict.fromkeys((one.code for one in reversed(kinds)), 0.0)
+        for one in kinds:
+            weights[one.code] += self._weights.get(one, 0)
+        return max(weights, key=weights.__getitem__, default=None)
+
+    def weigh(self, by_kind: list[float]) -> None:
+        if (weights := dict(zip(self._kinds, by_kind[1:], strict=False))) != self._weights:
+            self._weights, self._matrix = weights, None
+
+    def chosen(self, job: int) -> str | None:
+        """The version that may run a job which is tied to none."""
+        return self._chosen[self._jobs.terms[job]] if self.matrix[:, self._jobs.audience[job]].any() else None
+
+    def versions_for(self, job: int, kinds: list[int]) -> set[str]:
+        """Of those of these kinds that nothing else keeps from the job."""
+        return {one.code for one in self._admitted(self._jobs.terms[job]) if self._kinds[one] in kinds}
+
+    def add_job(self, job: int) -> None:
+        terms = self._jobs.terms[job]
+        if terms.without <= self._named:
+            self._number_job(job)
+        else:
+            self._renumber()
+
+    def add_worker(self, worker: int) -> None:
+        info = self._workers.info[worker]
+        name = info.name if info.name in self._named else ""
+        self.has_narrowed |= bool(name)
+        code = info.task_version or info.code or ""
+        traits = Traits(info.team, info.task_version, info.form == "rollout", name, code)
+        if traits not in self._kinds:
+            self._kinds[traits], self._matrix = len(self._kinds) + 1, None
+            self.has_several_versions |= code != next(iter(self._kinds)).code
+        self._workers.kind[worker] = self._kinds[traits]
+
+    def set_verdicts(self, verdicts: Iterable[Verdict]) -> None:
+        self.verdicts = {(one.worker, one.team): one for one in verdicts}
+        self._renumber()
+
+    def tidy(self) -> None:
+        if len(self._kinds) + len(self._audiences) > 2 * self._in_use + STALE_CLASSES:
+            self._renumber()
+
+    def _number_job(self, job: int) -> None:
+        if (terms := self._jobs.terms[job]) not in self._audiences:
+            self._audiences[terms], self._matrix = len(self._audiences) + 1, None
+        self._jobs.audience[job] = self._audiences[terms]
+        self._jobs.owner[job] = self.owners.setdefault(terms.owner, len(self.owners))
+
+    def _renumber(self) -> None:
+        jobs = where(self._jobs.stage == ACTIVE)
+        self._named = {name for name, _ in self.verdicts}.union(*(t.without for t in self._jobs.terms[jobs]))
+        self._named.update(*self.avoided.values())
+        self._kinds: dict[Traits, int] = {}
+        self.has_several_versions = False
+        self._audiences: dict[Terms, int] = {}
+        self.owners: dict[str | None, int] = {}
+        self._matrix = None
+        self._jobs.audience[:] = self._jobs.owner[:] = 0
+        for job in jobs.tolist():
+            self._number_job(job)
+        for worker in where(self._workers.kind).tolist():
+            self.add_worker(worker)
+        self._in_use = len(self._kinds) + len(self._audiences)
+
+
+def _admits(terms: Terms, barred: frozenset[Subject], worker: Traits) -> bool:
+    return (
+        terms.version in (None, worker.version)
+        and may_report(worker.team, terms.owner)
+        and worker.name not in terms.without
+        and not is_barred(barred, terms.owner, worker.name, worker.team)
+    )

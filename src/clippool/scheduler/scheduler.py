@@ -1,0 +1,238 @@
+"""The scheduler of one task. `interface.Driven` says how it is driven.
+
+A rollout's first draw to be granted is the one that counts, and that choice cannot depend on its outcome. A
+later one only stands in if it is denied or lost. So a wrong guess about a worker or a hang can cost time or
+width, but cannot hide a bias.
+
+`hear` only notes what workers say. A turn decides what follows, and writes it to the `journal`. `answers`
+then sends each order whose changes are saved. Work that reads every draw is done in *sweeps* and *reviews*,
+which come less often as the fleet grows.
+
+| To change | See |
+|---|---|
+| What is kept | `tables`, `state`, and the rules in `invariants` |
+| Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
+| Taking up a job, and taking over its draws | `loading`, `matching` |
+| Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
+| How many run at once | `pace`, `limits` |
+| Several draws of one rollout | `families`, `copies`, `backups` |
+| Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
+| How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
+| The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
+| Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `checks`, `probation`, `judge` |
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+
+from clippool.model.backlog import Backlog
+from clippool.model.changes import Changes, Loaded, Tokens
+from clippool.model.fleet import Verdict, WorkerStatus
+from clippool.model.views import RunningRollout
+from clippool.scheduler import (
+    answering,
+    backups,
+    endgame,
+    goals,
+    hangs,
+    hasty,
+    hearing,
+    invariants,
+    lagging,
+    lengths,
+    limits,
+    listing,
+    loading,
+    matching,
+    outlook,
+    retries,
+    run_ends,
+    sessions,
+    settling,
+    slow,
+    trials,
+    upkeep,
+    versions,
+)
+from clippool.scheduler.dealing import Dealer, sound_workers
+from clippool.scheduler.frames import Frames
+from clippool.scheduler.interface import Messages
+from clippool.scheduler.judge import Judge
+from clippool.scheduler.silence import Silence
+from clippool.scheduler.state import State
+from clippool.scheduler.tables import ACTIVE
+from clippool.wire.fleet import Hello
+from clippool.wire.parity import Asker
+from clippool.wire.work import Mailbox
+
+QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
+MIN_SWEEP_S, SWEEP_S_PER_DRAW = 0.03, 5e-7
+MIN_REVIEW_S, REVIEW_S_PER_DRAW, REVIEW_S_PER_GROUP = 0.25, 2.5e-6, 1e-4
+
+
+class Scheduler:
+    def __init__(self, leader_id: int, now: float, *, seed: int | None = None) -> None:
+        self.leader_id = leader_id
+        self._state = State(leader_id, now, leader_id if seed is None else seed)
+        self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
+        self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
+        self._finish_at = math.inf
+        self._may_answer = self._may_tidy = False
+        self.judge = Judge(self._state, now)
+
+    def add(self, job: Loaded, now: float) -> None:
+        loading.add(self._state, job, now)
+        self._dealer.shares.is_stale, self._turn_at = True, now
+        self._sweep_at = min(self._sweep_at, self._swept_at + QUIET_S)  # it may be urgent
+
+    def suspend(self, token: int, now: float) -> None:
+        if self._state.jobs.stage[job := self._job(token)] == ACTIVE:
+            loading.suspend(self._state, job)
+        self._turn_at = now
+
+    def remove(self, token: int, now: float) -> None:
+        if self._job(token):
+            loading.remove(self._state, token)
+        self._turn_at, self._may_answer = now, True
+
+    def unknown_jobs(self) -> Mapping[int, str]:
+        return {token: ids[0] for token, ids in self._state.unread.items()}
+
+    def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
+        """All that hold. A barred worker gets no more draws, and those that it has are lost."""
+        self.judge.set_verdicts(verdicts, now)
+        self._turn_at = now
+
+    def limit_uses(self, now: float) -> dict[str, limits.Use]:
+        """By the name of each limit that its jobs name."""
+        state, demand = self._state, self._dealer.demand
+        if not state.limits.count:
+            return {}
+        is_known = len(demand) == state.jobs.capacity
+        return limits.uses(state, (sound_workers(state) > 0) * (demand if is_known else 0), now)
+
+    def allow(self, limit: str, allowed: int, until: float, now: float) -> None:
+        """Until then, it may grant draws under that limit while fewer than so many run."""
+        if limits.allow(self._state, limit, allowed, until):
+            self._turn_at = now
+
+    def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
+        if not len(frames.links):
+            return
+        state, read = self._state, Frames(frames)
+        self._silence.listen(now)
+        if hellos:
+            sessions.greet(state, frames.links, read, hellos, now)
+        worker, order = sessions.place(state, frames.links, read)
+        if len(order):
+            hearing.hear(state, read, worker, order, now)
+        self._may_answer = True
+        self._turn_at = min(self._turn_at, now if state.jobs.count else now + IDLE_S)
+
+    def on_closed(self, links: Iterable[int]) -> None:
+        """Their workers get no more grants until they are heard again. They may be calling another gate."""
+        rows = self._state.link_rows
+        self._state.workers.slots[[rows[link] for link in links if link in rows]] = 0
+
+    def turn(self, now: float) -> Changes | None:
+        self._now = now
+        if now < self._turn_at:
+            return None
+        state = self._state
+        self._silence.listen(now)
+        if state.must_match:
+            matching.match(state, now)
+        if state.eligibility.has_narrowed:
+            upkeep.stop_barred(state, now)
+        settling.settle(state, now)
+        if state.limits.count:
+            limits.review(state, now)
+        if is_reviewed := now >= self._review_at:
+            self._review(now)
+        if is_swept := now >= self._sweep_at and state.jobs.count:
+            hasty.hold_back(state, now)
+            goals.review(state, now)
+        if state.families.count:
+            backups.settle(state, now)
+        versions.before_dealing(state)
+        self._dealer.deal(now)
+        if is_swept:
+            self._sweep(now)
+        if is_swept or now >= self._finish_at:
+            self._finish_at = endgame.finish(state, bool(self._dealer.supply.any()), now)
+        versions.after_dealing(state)
+        self.judge.hold(self._dealer.supply, is_reviewed, now)
+        changes, self._may_answer = state.journal.take(now), True
+        if self._may_tidy:
+            self._may_tidy = False
+            upkeep.tidy(state)
+        pause_s = QUIET_S if state.jobs.count else IDLE_S if state.workers.count else math.inf
+        self._turn_at = now if changes else now + pause_s
+        return changes
+
+    def _sweep(self, now: float) -> None:
+        state, dealer = self._state, self._dealer
+        waiting = endgame.waiting_grants(state)
+        dealer.pass_waiting(waiting, now)
+        endgame.recall(state, waiting, dealer.supply, now)
+        self._swept_at, self._sweep_at = now, now + max(MIN_SWEEP_S, SWEEP_S_PER_DRAW * state.draws.count)
+
+    def _review(self, now: float) -> None:
+        state, groups = self._state, 0
+        self._silence.review(now)
+        hasty.review(state, running := lengths.Running.of(state))
+        if len(running.rows):
+            groups = lengths.review(state, running)
+        if state.jobs.count:
+            slow.review(state, running, now)
+            hangs.review(state, running, now)
+            if state.has_shard_workers:
+                run_ends.review(state, now)
+                lagging.review(state, running, now)
+            backups.review(state, running, now)
+            retries.widen_windows(state, now)
+            trials.review(state, now)
+        self._may_tidy |= self.judge.review(running, now)
+        pause_s = max(REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups)
+        self._review_at = now + max(pause_s, MIN_REVIEW_S)
+
+    def on_saved(self, jobs: Tokens, number: int, now: float) -> None:
+        self._state.journal.on_saved(self._state.jobs_of(jobs), number, now)
+        self._may_answer = True
+
+    def answers(self, now: float) -> Messages:
+        if not self._may_answer:
+            return answering.NO_MESSAGES
+        sent = answering.answers(self._state, now)
+        self._may_answer = bool(self._state.workers.is_unanswered.any())
+        return sent
+
+    def statuses(self, now: float) -> list[WorkerStatus]:
+        return listing.statuses(self._state, self.judge, now)
+
+    def peers_of(self, asker: Asker) -> list[Mailbox]:
+        return listing.peers_of(self._state, asker)
+
+    def live_workers(self, token: int, now: float) -> int | None:
+        """How many may run this job, or None if the scheduler does not have it."""
+        return listing.live_workers(self._state, self._job(token), now)
+
+    def slow_workers(self, token: int, now: float) -> list[str]:
+        return listing.slow_workers(self._state, self._job(token), now)
+
+    def waiting_for(self, token: int) -> str | None:
+        """What keeps this job from getting grants, if it is not just its turn or a lack of workers."""
+        return listing.waiting_for(self._state, self._job(token), self._now)
+
+    def backlog(self, token: int, now: float) -> Backlog | None:
+        return outlook.backlog(self._state, self._job(token), now)
+
+    def running(self, token: int, shard: int) -> list[RunningRollout]:
+        return outlook.running(self._state, self._job(token), shard)
+
+    def check(self) -> None:
+        """Raises `AssertionError` if its state breaks a rule."""
+        invariants.check(self._state)
+
+    def _job(self, token: int) -> int:
+        return self._state.job_rows.get(token, 0)

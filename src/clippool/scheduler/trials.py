@@ -1,0 +1,147 @@
+"""A *trial* is a draw that is marked before it starts, and never counts. So it needs no row in the table.
+
+A slow or failing worker gets one at a time, until it shows itself sound. So does a job in an outage,
+and a worker in each job that it fails.
+"""
+
+import numpy as np
+
+from clippool.model.causes import Cause
+from clippool.scheduler import ending, limits, retries, slow
+from clippool.scheduler.columns import Array, where
+from clippool.scheduler.dealing import are_present, are_sound
+from clippool.scheduler.lengths import bins_of
+from clippool.scheduler.state import State
+from clippool.scheduler.tables import ENDED, NO_SEAT, TRIAL
+from clippool.wire.fleet import Do, Happened
+
+FIRST_TRIAL, FIRST_REPLAY = 2**30, 3 * 2**29  # trials are numbered from here, and those of `replays`
+QUICK_TRIALS = 3  # in a row, for a slow worker to return
+QUICK_HAZARD = 1.0  # a trial is quick if half of its length has no more than this
+FIRST_WAIT_S, MAX_WAIT_S = 0.25, 60.0
+OUTLIVING, OUTLIVING_S = 3, 10.0  # a trial works once it is so many times as old as a failure, and more
+MAX_TRIALS = 64  # that begin at one review
+
+
+def review(state: State, now: float) -> None:
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    rows = state.in_phase(TRIAL)
+    rows = rows[~jobs.is_replay[draws.job[rows]]]
+    is_long = draws.age[rows] > retries.PATIENCE * jobs.deadline_s[draws.job[rows]]
+    is_long |= (workers.slowness[draws.worker[rows]] > 1) & ~_are_quick(state, rows)
+    _rest(state, rows[is_long], now)
+    job, worker = draws.job[rows], draws.worker[rows]
+    failed_s = np.where(jobs.is_out[job], jobs.failed_s[job], workers.failed_s[worker])
+    has_outlived = draws.age[rows] > OUTLIVING * failed_s + OUTLIVING_S
+    has_outlived &= draws.age[rows] < 2 * state.groups.p99_s[state.group_rows(rows)]  # or it may hang
+    retries.end_streaks(state, rows[has_outlived], now)
+    # One that nothing waits for any more only costs money.
+    is_awaited = jobs.is_out[job] | workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
+    is_long |= ~is_awaited & (workers.slowness[worker] == 1)
+    draws.phase[rows[is_long]] = ENDED
+    draws.owe(rows[is_long], Do.STOP)
+    _begin(state, rows[~is_long], now)
+
+
+def _begin(state: State, rows: Array, now: float) -> None:
+    """Those that are due, beside these that go on."""
+    draws, jobs, workers, unfit = state.draws, state.jobs, state.workers, state.strikes.unfit
+    is_sound, is_present = are_sound(state), are_present(state)
+    is_due = ~is_sound & (workers.busy < workers.slots)
+    is_due[list(unfit)] = True
+    is_due &= is_present & (workers.trial_at <= now)
+    is_due[draws.worker[rows]] = False
+    has_room = (jobs.left > 0) & (jobs.rests_until <= now)
+    has_room[draws.job[rows[jobs.is_out[draws.job[rows]]]]] = False
+    matrix = state.eligibility.matrix
+    for job in where(has_room & jobs.is_out)[:MAX_TRIALS].tolist():
+        if limits.room(state)[job] and len(
+            able := where(is_present & matrix[workers.kind, jobs.audience[job]])
+        ):
+            idle = able[workers.busy[able] < workers.slots[able]]
+            _grant(state, job, worker := state.random.choice(idle if len(idle) else able), now)
+            is_due[worker] = False
+    for worker in state.random.permutation(where(is_due))[:MAX_TRIALS].tolist():
+        is_fit = has_room & (limits.room(state) > 0) & matrix[workers.kind[worker]][jobs.audience]
+        fit = where(is_fit & ~jobs.is_out)
+        if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
+            begun = fit[jobs.sound_rollout[fit] >= 0]  # these have lengths to go by, and are known to work
+            _grant(state, state.random.choice(begun if len(begun) else fit), worker, now)
+
+
+def _grant(state: State, job: int, worker: int, now: float) -> None:
+    """Of a rollout that is known to work. If there is none, or for a slow worker, of any."""
+    if (rollout := state.jobs.sound_rollout[job]) < 0 or state.workers.slowness[worker] > 1:
+        rollout = state.random.integers(state.jobs.size[job])
+    rollout -= rollout % state.jobs.per_shard[job] * state.workers.runs_shards[worker]  # it needs no replay
+    grant(state, job, worker, np.array([rollout]), FIRST_TRIAL + int(state.random.integers(2**29)), now)
+    state.journal.count_runs(np.array([job]))
+
+
+def grant(state: State, job: int, worker: int, rollouts: Array, draw: int, now: float) -> None:
+    """Trials of these rollouts, which are of one shard."""
+    draws, jobs, rows = state.draws, state.jobs, state.draws.add(len(rollouts))
+    draws.phase[rows], draws.job[rows], draws.at[rows] = TRIAL, job, now
+    draws.owe(rows, Do.GRANT)
+    draws.rollout[rows], draws.draw[rows] = rollouts, draw
+    draws.group[rows] = jobs.spec[job].group_index()[rollouts // jobs.per_shard[job]]
+    draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
+    state.occupy(rows, np.full(len(rows), worker))
+
+
+def _are_quick(state: State, rows: Array) -> Array:
+    halves_s = np.maximum(state.draws.age[rows] - slow.PAUSE_S, 0) / 2
+    flags: Array = slow.hazards(state, state.group_rows(rows), bins_of(halves_s)) <= QUICK_HAZARD
+    return flags
+
+
+def judge(state: State, rows: Array, now: float) -> None:
+    """These trials have ended."""
+    draws, is_replay = state.draws, state.jobs.is_replay[state.draws.job[rows]]
+    for row in rows[is_replay & (draws.told[rows] != Happened.DENIED.value)].tolist():
+        given = draws.scores[row] if draws.told[row] == Happened.SCORED.value else b""
+        if draws.told[row] == Happened.FAILED.value:
+            [given] = ending.declared_scores(state, np.array([row]), draws.cause[[row]])
+        replay = draws.worker.item(row), draws.rollout.item(row), given
+        state.replayed.setdefault(draws.job.item(row), []).append(replay)
+    _learn(state, rows[~is_replay], now)
+    draws.phase[rows] = ENDED
+    draws.owe(rows, Do.FORGET)
+    state.drop(rows[draws.seat[rows] == NO_SEAT])
+
+
+def _learn(state: State, rows: Array, now: float) -> None:
+    draws, workers, told = state.draws, state.workers, state.draws.told[rows]
+    is_declared = (told == Happened.FAILED.value) & ending.have_declared_scores(
+        state, rows, draws.cause[rows]
+    )
+    has_worked = (told == Happened.SCORED.value) | is_declared
+    has_run = (told != Happened.DENIED.value) & (told != Happened.HANDED_BACK.value)
+    has_run |= (told == Happened.DENIED.value) & (draws.cause[rows] >= Cause.CRASHED.value)  # in its set-up
+    retries.note_success(state, rows[has_worked], now)
+    is_quick = has_worked & _are_quick(state, rows)
+    quick = draws.worker[rows[is_quick & (state.groups.count[state.group_rows(rows)] > 0)]]
+    workers.trials[quick] = np.maximum(workers.trials[quick], 0) + 1
+    slow.clear(state, quick[(workers.trials[quick] >= QUICK_TRIALS) & (workers.slowness[quick] > 1)])
+    is_later = told == Happened.HANDED_BACK.value
+    _rest(state, rows[~is_quick & ~is_later], now)
+    job, due_at = (
+        draws.job[later := rows[is_later]],
+        now + np.maximum(draws.retry_s[rows[is_later]].astype(float), FIRST_WAIT_S),
+    )
+    workers.trial_at[draws.worker[later]], is_out = due_at, state.jobs.is_out[job]
+    state.jobs.rests_until[job[is_out]] = due_at[is_out]
+    retries.excuse_workers(state, rows[has_run & ~has_worked])
+
+
+def _rest(state: State, rows: Array, now: float) -> None:
+    """These trials went badly, so the next ones wait twice as long."""
+    jobs, workers, job, worker = state.jobs, state.workers, state.draws.job[rows], state.draws.worker[rows]
+    most_s = np.minimum(retries.longest_wait_s(state, job), MAX_WAIT_S)
+    worker = worker[is_own := ~jobs.is_out[job]]  # an outage says nothing of it
+    workers.trials[worker] = np.minimum(workers.trials[worker], 0) - 1
+    wait_s = FIRST_WAIT_S * 2.0 ** np.minimum(-workers.trials[worker], 16)
+    ages_s = state.draws.age[rows[is_own]] * np.where(workers.slowness[worker] > 1, wait_s / FIRST_WAIT_S, 1)
+    workers.trial_at[worker] = now + np.minimum(np.maximum(wait_s, ages_s), most_s[is_own])
+    wait_s = (now - jobs.troubled_since[job]).clip(FIRST_WAIT_S, most_s)
+    jobs.rests_until[job[jobs.is_out[job]]] = now + wait_s[jobs.is_out[job]]

@@ -1,0 +1,86 @@
+"""Shard functions, with the real workers' logic."""
+
+from random import Random
+
+import pytest
+
+from tests.scheduler.agents import FORMS, LATER, Agents
+
+POLICIES = "none", "hedge", "replicate:2"
+
+
+def history(seed, forms):
+    random = Random(seed)
+    slow, mean_s = random.choice([1, 1, 20]), random.choice([0.02, 0.3, 2])
+
+    def draw(worker, *_):
+        score = random.random()
+        seconds = mean_s * (0.1 + 3 * score**3) * (slow if worker == 1 else 1)
+        return random.choices([score, None, LATER], [97, 2, 1])[0], seconds
+
+    world = Agents([], random.choice(forms), draw, seed, turn_s=random.choice([0.02, 0.1]))
+    for _ in range(random.randint(2, 5)):
+        world.join(random.choice([1, 2, 5]), random.choice(forms) if seed % 3 == 0 else None)
+    world.loss, jobs = random.choice([0, 0, 0.03]), []
+    for _ in range(random.randint(1, 2)):
+        size = {"shards": random.randint(1, 16), "per_shard": random.choice([1, 3, 8])}
+        jobs.append(world.submit(**size, redundancy=random.choice(POLICIES), max_attempts=9))
+
+    def cut_off(worker):
+        worker.is_cut_off = True
+        world.at(world.now + random.choice([1, 3, 9]), setattr, worker, "is_cut_off", False)
+
+    def stall(job):
+        job.can_save = False
+        world.at(world.now + random.choice([0.3, 3]), setattr, job, "can_save", True)
+
+    def give_notice(worker):
+        worker.feed(random.choice([worker.machine.drain, worker.machine.abandon]))
+        world.join(worker.slots)
+
+    faults = [
+        lambda worker: world.kill(worker.number),
+        lambda worker: worker.feed(lambda now: worker.virtual.crash(now, random)),
+        lambda _: world.new_leader(random.choice([0, 0.5])),
+        lambda _: world.load(random.choice(jobs)),
+        lambda _: stall(random.choice(jobs)),
+        cut_off,
+        give_notice,
+    ]
+    for _ in range(random.randint(0, 6)):
+        world.after(
+            random.uniform(0, 20) * mean_s, lambda: random.choice(faults)(random.choice(world.workers))
+        )
+    world.finish(most_s=3000)
+    return world, jobs
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_under_any_faults_each_draw_that_began_is_counted_or_listed(seed):
+    world, jobs = history(seed, FORMS if seed % 3 == 0 else FORMS[1:])
+    assert all(len(job.counted()) == job.size for job in jobs)
+    world.run(10)
+    state = world.scheduler._state
+    assert world.loss or not (state.runs.count or state.jobs.busy.any())
+
+
+def stall_once(agent, position):
+    """Its first call to get so far never reads the next seed."""
+    go_on, stalled = agent.virtual._go_on, []
+
+    def stall(process, call, now):
+        if call.position == position and not stalled:
+            stalled.append(call)
+        if call not in stalled:
+            go_on(process, call, now)
+
+    agent.virtual._go_on = stall
+
+
+def test_a_call_that_hangs_between_rollouts_is_stopped_though_its_worker_keeps_calling_again():
+    world = Agents([1], "generator", lambda *_: (1, 0.1), turn_s=0.1)
+    stall_once(agent := world.workers[0], 2)
+    for at_s in range(20, 200, 20):
+        world.after(at_s, agent.call_again)
+    job = world.submit(1, 5)
+    assert world.until(lambda: job.over_at, 200) < 75 and len(job.counted()) == 5
