@@ -71,7 +71,10 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     rows = seats.draw.take(seats.first.take(own.take(at)) + events["seat"][at])
     told, kind = draws.told.take(rows), events["kind"][at] * (rows > 0)
 
-    starts = where((kind == STARTED) & (told == 0))
+    is_new = told == 0
+    if state.has_shard_workers:  # what ran until then was a generator's set-up
+        is_new |= (told == STARTED) & draws.is_along.take(rows) & ~frames.is_along.take(at)
+    starts = where((kind == STARTED) & is_new)
     begun, places = rows.take(starts), at.take(starts)
     draws.told[begun], draws.is_along[begun] = STARTED, frames.is_along.take(places)
     draws.began[begun] = frames.heads["clock_s"][frames.frame.take(places)] - events["seconds"][places]

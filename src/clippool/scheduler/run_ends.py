@@ -63,9 +63,10 @@ def review(state: State, now: float) -> None:
     """
     draws, jobs, runs = state.draws, state.jobs, state.runs
     rows = where((draws.phase == OPEN) & state.workers.runs_shards.take(draws.worker))
-    is_running = np.bincount(draws.run[rows], draws.told[rows], runs.capacity) > 0
+    is_timed = (draws.told[rows] > 0) & ~draws.is_along[rows]
+    is_running = np.bincount(draws.run[rows], is_timed, runs.capacity) > 0
     is_running[0] = False
-    rows = rows[(draws.told[rows] == 0) & (draws.owed[rows] == 0) & ~is_running[draws.run[rows]]]
+    rows = rows[~is_timed & (draws.owed[rows] == 0) & ~is_running[draws.run[rows]]]
     if not len(rows := rows[_waits_s(state, rows, now) > hangs.MIN_LIMIT_S]):
         return
     rows = rows[np.lexsort((draws.rollout[rows], draws.run[rows]))]

@@ -27,6 +27,8 @@ generator, which starts no rollout before its grant.
   call, which replays the rollouts before it. So does one that `LEADS`, if that call is a list from an earlier
   answer: to join only lists that are still running would favour slow outcomes.
 - A call ends once its last seat is forgotten. So a run's next grant comes no later than that order.
+- Until a generator has scored in step, what it does before its first seed may be its first rollout. So that
+  draw starts `ALONG` with the call, which gives it an age but no length. It starts again once that is known.
 - A stop, or a failure, ends the whole call, and its draws that have not begun are denied.
 """
 

@@ -54,6 +54,7 @@ class ShardCall(Draw):
         self._seconds = 0.0  # for which they ran together
         self._is_doubtful = self._is_presumed = self._is_out_of_step = self._is_loading = False
         self.culprit: Draw | None = None  # the member that was given its failure
+        self._unsure: Draw | None = None  # the member that may be running, or may be waiting for a set-up
 
     @property
     def label(self) -> str:
@@ -80,6 +81,8 @@ class ShardCall(Draw):
     def hear(self, event: Stepped | Gave) -> None:
         position, step = self._first + len(self._scores), event.step if type(event) is Stepped else None
         self.started_at, self.grant.timeout_s = event.at, self._limit_s * self._blocks.rollouts
+        if member := self._unsure:
+            member.started_at, member.along, member.start_told_in, self._unsure = None, 0, 0, None
         if type(event) is Gave:
             self._on_score(event, position)
         elif step is Step.BEGAN:
@@ -95,6 +98,9 @@ class ShardCall(Draw):
             if self._habit.runs_together or self._blocks.rollouts == 1:
                 self._start_together(event.at)
                 self._is_presumed = True
+            elif not self._habit.is_proven and (member := self.members.get(0)):
+                self._unsure = member
+                self._start(member, event.at, ALONG)
         elif step is Step.LAZY:
             self._start_anew()
         else:
@@ -178,7 +184,10 @@ class ShardCall(Draw):
                 self._end(row, denied if member.started_at is None else of_others)
             elif not but_for_first:
                 self.culprit = member
-                if member.started_at is not None:
+                if member is self._unsure:
+                    member.along *= not (is_own or end.kind is Happened.HANDED_BACK)
+                    self._end(row, lost)
+                elif member.started_at is not None:
                     self._end(row, end if self._is_one_rollout(given) else lost)
                 elif not is_own:
                     self._end(row, end if end.kind is Happened.HANDED_BACK else denied)
@@ -195,6 +204,6 @@ class ShardCall(Draw):
         return self._together_at is None and self.brief.rollouts is None
 
     def _end(self, row: int, end: Ended) -> None:
-        member = self.members.pop(row)
+        member, self._unsure = self.members.pop(row), None if row == 0 else self._unsure
         member.end = member.verdict if member.verdict and member.verdict.at <= end.at else end
         self._note(member)

@@ -107,6 +107,8 @@ class Leader:
             frame[FRAME.size : scores_at]
         ):
             row = self.held[seat]
+            if kind == Happened.STARTED and row.started_at is not None and row.is_along:  # it was a set-up
+                row.started_at, row.age_s = None, 0
             row.is_along, kind = kind >= ALONG, kind % ALONG
             assert seconds >= 0 and trace <= MAX_TRACE_BYTES
             if kind == Happened.STARTED:

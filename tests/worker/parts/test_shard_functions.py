@@ -255,3 +255,18 @@ async def test_a_stopped_async_shard_does_not_break_the_next(leaves_them):
         await rig.until(exists("stepped"))
         rig.leader.order(Do.STOP, stopped)
         assert await rig.ended(last) == ["SCORED"] and (last[0].scores != first[0].scores) == leaves_them
+
+
+async def test_a_generator_that_has_read_no_seed_has_an_age_until_it_is_known_to_have_a_set_up():
+    """It may be one that ignores its seeds, whose first rollout would be lost as if it had never begun."""
+    async with rig_of(STEPS, 1) as rig:
+        rows = shard(rig, 2, {"set-up": HANG})
+        await rig.until(lambda: rows[0].age_s > 0.3)
+        assert rows[0].is_along and rows[1].started_at is None
+        rig.leader.order(Do.STOP, rows[0])
+        assert await rig.ended(rows) == ["STOPPED", "DENIED"]
+        assert await rig.ended(shard(rig, 2)) == ["SCORED"] * 2
+        rows = shard(rig, 2, {"set-up": "Path('again').touch(); " + HANG})
+        await rig.until(exists("again"))
+        rig.leader.order(Do.STOP, rows[0])
+        assert await rig.ended(rows) == ["DENIED"] * 2
