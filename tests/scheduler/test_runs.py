@@ -84,3 +84,12 @@ def test_a_call_that_hangs_between_rollouts_is_stopped_though_its_worker_keeps_c
         world.after(at_s, agent.call_again)
     job = world.submit(1, 5)
     assert world.until(lambda: job.over_at, 200) < 75 and len(job.counted()) == 5
+
+
+def test_a_hang_between_rollouts_costs_one_draw_though_its_stop_takes_a_while():
+    world = Agents([1], "generator", lambda *_: (1, 0.001), turn_s=0.1, save_s=0.6)
+    job = world.submit(4, 5)
+    world.until(job.counted)
+    stall_once(world.workers[0], 1)
+    world.until(lambda: job.over_at, 200)
+    assert [row.rollout % 5 for row in job.lost] == [1]

@@ -81,6 +81,7 @@ def review(state: State, now: float) -> None:
     is_hung = _waits_s(state, rows, now) > np.maximum(limits_s, patience_s * is_patient)
     if len(rows := rows[is_hung & (state.groups.timeout_s[group] == 0)]):
         draws.text[rows] = [_STALLED % one for one in _waits_s(state, rows, now).tolist()]
+        runs.heard_at[draws.run[rows].compress(draws.run[rows])] = now  # its other draws will be denied
         retries.fail(state, rows, np.full(len(rows), Cause.TIMEOUT.value), now, may_score=False)
 
 
