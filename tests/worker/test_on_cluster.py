@@ -152,6 +152,9 @@ def test_a_small_job_does_not_queue_behind_a_large_one(crew):
 def test_one_signal_drains_and_a_second_hands_back(crew, tmp_path):
     crew.hire("drains", "hands-back")
     crew.wait_until_all_work()
+    # Once it has scored, it knows that the gate is in a set-up, and so that it has begun no draw.
+    brief = {"trail": None, "rollout_s": 0.05}
+    wait_for(lambda: "hands-back" in {one.worker for one in crew.exact_reports(crew.submit(4, brief))})
     job = crew.submit(4, {"gate": str(tmp_path / "go")}, redundancy="none")
     wait_for(lambda: len(crew.attempts()) == 2)
     crew.workers["drains"].terminate()
