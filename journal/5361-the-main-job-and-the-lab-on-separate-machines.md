@@ -49,7 +49,23 @@ The limit is the ideal schedule, which has no delays and uses only the sound slo
 
 ## The lab
 
-Each run has `--seed 41 --hold-s 300`, and loses a zone in the middle of the hold. [5362](5362-a-conviction-stalled-the-lab.md) has the runs between these.
+Each run has `--hold-s 300`, and loses a zone in the middle of the hold. [5362](5362-a-conviction-stalled-the-lab.md) has the runs between these.
 
-The first run was on the separate machines. All 3,707 jobs were final and exact. Bias was +0.06 and -0.11, 98% of intervals covered, their widths were 1.09 and 1.17, the time 1.06, and extra rollouts 1.3%.
+The first run, of seed 41, was on the separate machines. All 3,707 jobs were final and exact. Bias was +0.06 and -0.11, 98% of intervals covered, their widths were 1.09 and 1.17, the time 1.06, and extra rollouts 1.3%.
 But it held only 17,983 scores a second, with a p99 of 33 s and 3.8 cores, and its load failed its gate. One worker was banned by hand at 716 s, to time a ban.
+
+The last run was `a5fb2636` on the one machine, with the new seed 42 and its whole drain. It passed every gate, and [the manual](../docs/internals/lab.md#measured) has its figures.
+
+| Seconds from a map phase's end to the result | Half | 90% | 99% | Last |
+|---|---|---|---|---|
+| All 3,797 jobs | 0.16 | 0.50 | 2.9 | 192 |
+| Their wait for the service | 0.16 | | 2.6 | 47 |
+| For a cross-check | 0 | | 0 | 167 |
+| For an earlier draw | 0 | | 0 | 37 |
+| For a silent worker | 0 | | 0 | 34 |
+
+36 jobs took over 3 s. The nodes used 2.57 of their 12 cores in the hold, and the load 3.0 of its 18.
+
+- **The limit is probably the leader's one core.** The busiest reducer ran at 0.7 to 0.97 of a core. From 30 s after the zone's loss, 17,000 to 19,000 draws ended a second, where 24,000 had. The rate was back at 22,000 after 190 s.
+  That dip is why the means over the hold miss. It was not profiled.
+- **One sound machine was convicted,** which the test's odds should all but rule out. It was probably the one verdict of "less scattered", which touched three jobs. The cause is unknown.
