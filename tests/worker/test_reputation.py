@@ -68,6 +68,7 @@ def test_a_broken_worker_is_caught_by_any_metric_redone_named_and_let_back_once_
     results = [job.result(TIMEOUT_S) for job in jobs]
     assert all(result.coverage == 1 for result in results)
     assert not any(report.worker == bad for job in jobs for report in job.reports())
+    assert not any(rollout.worker == bad for job in jobs for rollout in job.rollouts())
     assert results[0].convicted_workers == results[0].redone[0].workers == [bad]
     assert [name for name, standing in standings(crew).items() if standing in ("convicted", "probation")] == [
         bad
