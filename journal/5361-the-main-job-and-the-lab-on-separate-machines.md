@@ -47,6 +47,23 @@ The limit is the ideal schedule, which has no delays and uses only the sound slo
 - **The tail,** from 446 to 480 s, comes after the queue ran out at 416 s. Only draws that had started were left.
 - **The takeover** cut one second's starts from about 19,000 to 12,939. The next second had 24,166.
 
+### In turn with 0.15
+
+`3b9905a5`, which has every feature, and 0.15 took turns on one machine of 32 cores. The nodes had 12 of them, with no TLS.
+The job was smaller: 16 jobs on 150 workers of 512 slots, with rollouts of 4 s. Its queue runs out after half a minute, so idle time weighs more in the CPU than at full size.
+
+| | 0.15 | Now |
+|---|---|---|
+| Seconds until all were final | 91, 103, 79 | 60, 60, 60 |
+| Thousands of scores a second | 10.8, 8.5, 12.6 | 18.3, 18.3, 18.3 |
+| Sound slots that ran | 57%, 45%, 67% | 100% each |
+| The nodes' µs for a rollout | 788, 724, 687 | 129, 120, 99 |
+| The workers' µs for a rollout | 1,384, 1,399, 1,208 | 368, 306, 252 |
+| Bias toward slow outcomes, in standard errors, over only 16 jobs | -0.11, +0.07, -0.22 | -0.01, -0.26, -0.31 |
+| Seconds that the machine's cores waited for their host | 356, 182, 78 | 117, 13, 0 |
+
+All results were right. The bias has a standard error of about 0.25 in each run.
+
 ## The lab
 
 Each run has `--hold-s 300`, and loses a zone in the middle of the hold. [5362](5362-a-conviction-stalled-the-lab.md) has the runs between these.

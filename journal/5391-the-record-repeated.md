@@ -32,6 +32,7 @@ The checker caught all 14 forgeries of seed 5453's record. They included a dropp
 
    `Rollouts.read` merges the rows of a quorum's answers (`reports_in` in `reducer/looking.py`). It neither counts a row's copies nor writes it back, so it shows a row that only one replica has.
    That fits all three, and seed 5436 of 5390. It comes from reading the code: the records do not say which replicas had those rows, or whether the workers were told that they were saved.
+   A staged history has since shown that cause, with a score that was never acknowledged. It is in `tests/known_issues/test_calls.py`.
 2. **A list's `shard.attempt` repeats too.** The known issue names only generators. In seed 5451, a `from_job` added a rollout to each shard. A killed call and its rerun both had attempt 1.
    `worker/child/shard_run.py` gives a call that starts past the shard's first rollout the attempt `max(draw, 1)`, so draws 0 and 1 are alike. In seed 5457, two calls of a list also had attempt 1 at the same time.
 3. Seed 5451: three jobs were held to a version whose last worker was `slow`. They were still crawling 90 s after the faults, as in seed 5417.
