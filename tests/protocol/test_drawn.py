@@ -63,7 +63,8 @@ def test_a_result_is_that_of_the_same_rollouts(seed):
         conclude(sealed_of(spec, one, doubted=doubted, failed=failed), 3)
         for one in (reports, in_cells(spec, reports))
     )
-    from_notes = {"failures": [], "failed_shards": 0, "rollouts_run": 0}
+    # Cells keep no traces, so only draws give `errors`.
+    from_notes = {"failures": [], "failed_shards": 0, "rollouts_run": 0, "errors": None}
     assert replace(own.job.result, **from_notes) == replace(plain.job.result, **from_notes)
     assert (own.workers, own.summary_json) == (plain.workers, plain.summary_json)
 
