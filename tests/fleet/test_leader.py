@@ -42,6 +42,7 @@ class Rig:
         self.answers = defaultdict(list)
         self.port = Mock(now=time.monotonic, wall_s=time.time, send=self._send, places=Places(["a"], 0))
         self.port.name, self.port.soon = "a", asyncio.get_running_loop().call_soon
+        self.port.spawn = lambda work: work.close()
         reducer = Mock(tasks=Tasks(), **{"ports.random": Random(0), "ports.clock.busy_s": time.thread_time})
         self.scheduling = Scheduling(reducer, self.port)
 

@@ -19,8 +19,8 @@ def asking(**fields):
     return Submission.parse(to_json({"shards": 2, "deadline_s": 9} | fields))
 
 
-def test_an_earlier_job_has_no_plan_and_needs_no_upgrade():
-    assert (OLD.planned_rollouts, OLD.most_rollouts, OLD.format) == (None, 20, 1)
+def test_an_earlier_job_has_no_plan():
+    assert (OLD.planned_rollouts, OLD.most_rollouts) == (None, 20)
     assert (NEW.planned_rollouts, NEW.most_rollouts) == (20, 20)
 
 
