@@ -120,7 +120,8 @@ def test_a_native_module_stays_within_its_memory(tmp_path, module, tests):
 import importlib.util, sys, pytest
 spec = importlib.util.spec_from_file_location("clippool.{module}", {str(built)!r})
 sys.modules[spec.name] = importlib.util.module_from_spec(spec)
-sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", {str(Path(__file__).parents[1] / tests)!r}]))
+options = ["-q", "-p", "no:cacheprovider", "--basetemp", {str(tmp_path / "inner")!r}]
+sys.exit(pytest.main([*options, {str(Path(__file__).parents[1] / tests)!r}]))
 """
     env = os.environ | {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
     done = subprocess.run([sys.executable, "-c", program], env=env, capture_output=True, text=True)
