@@ -18,10 +18,10 @@ def fleet_of(workers, slots=1):
     return Script([slots] * workers, lambda _, held: Run(1, (held.shard % 10 / 10,)), turn_s=0.25)
 
 
-def doubt(world, owner, workers, is_avoided=True):
+def doubt(world, owner, workers, is_avoided=True, wait_s=1.5):
     (doubts := Doubts()).learn(Findings(owner, 1, [Doubted(str(one), False, is_avoided) for one in workers]))
     world.scheduler.judge.avoided = doubts.avoided_by_fleet
-    world.run(1.5)
+    world.run(wait_s)
 
 
 def runners(world, owner):
@@ -39,6 +39,25 @@ def test_an_avoided_worker_runs_only_other_owners_jobs_until_it_is_watched():
 def test_doubts_never_idle_most_of_a_jobs_workers():
     doubt(world := fleet_of(5), "", [0, 1, 2])
     assert runners(world, None) == {0, 1, 2, 3, 4}
+
+
+@pytest.mark.parametrize("wait_s", [0, 0.05, 0.1, 0.15])
+def test_a_doubt_holds_from_the_next_deal(wait_s):
+    world = Script([1] * 3, lambda *_: 0.01, turn_s=0.01)
+    runners(world, "red")
+    world.run(wait_s)
+    doubt(world, "red", [0], wait_s=0)
+    assert runners(world, "red") == {1, 2}
+
+
+@pytest.mark.parametrize("wait_s", [0, 0.05, 0.1, 0.15])
+def test_an_avoided_worker_is_dealt_nothing_once_enough_others_have_come(wait_s):
+    doubt(world := Script([1], lambda *_: 0.01, turn_s=0.01), "red", [0])
+    assert runners(world, "red") == {0}
+    world.run(wait_s)
+    others = world.join(1), world.join(1)
+    world.until(lambda: all(one.answers for one in others))
+    assert runners(world, "red") == {1, 2}
 
 
 def test_a_doubt_costs_no_running_draw():

@@ -24,6 +24,7 @@ class Judging:
         self._store_at: float | None = None  # None while the stored table is read or written
         self._recalling, self._is_closed = set[str](), False
         self._began_at = port.now()  # a young table changes most, and so is stored more often
+        judge.avoided = port.doubts.avoided_by_fleet  # which is kept current
         port.spawn(self._restore())
 
     def close(self) -> None:
@@ -31,7 +32,6 @@ class Judging:
 
     def after_turn(self, now: float) -> None:
         judge, port = self._judge, self._port
-        judge.avoided = port.doubts.avoided_by_fleet
         while judge.found:
             judge.pauses += 1
             port.spawn(self._tell(port.verdicts.find(*judge.found.pop(0))))

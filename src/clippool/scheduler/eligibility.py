@@ -5,7 +5,6 @@ rules are plain Python, and their answers are a small matrix. A new rule adds a 
 """
 
 from collections.abc import Iterable, Mapping, Set
-from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +13,7 @@ from clippool.model.fleet import Subject, Verdict
 from clippool.model.scopes import barred_from, is_barred
 from clippool.model.tokens import may_report
 from clippool.record.doubts import UNOWNED
-from clippool.scheduler.columns import Array, where
+from clippool.scheduler.columns import NO_ROWS, Array, where
 from clippool.scheduler.tables import ACTIVE, JobTable, WorkerTable
 
 STALE_CLASSES = 16  # the kinds and audiences that may pile up beyond twice those in use
@@ -47,9 +46,10 @@ class Eligibility:
         self.verdicts: dict[Subject, Verdict] = {}
         self.has_narrowed = False  # some worker may hold draws that it may no longer run
         self.avoided: Mapping[str, frozenset[str]] = {}  # by fleet, as in `record.doubts`
-        self._spared, self._present = frozenset[str](), dict[Traits, int]()
+        self._spared, self._present = frozenset[str](), NO_ROWS
         self._matrix: Array | None = None
-        self._heeded: tuple[Array, Array] | None = None  # the matrix, and that less the avoided workers
+        self._doubted: tuple[Array, Array] | None = None  # `allowed`, and which of that is avoided
+        self._heeded: Array | None = None  # the first less the second
         self._weights: dict[Traits, float] = {}
         self._chosen: dict[Terms, str | None] = {}  # as the matrix has it, for the terms with no versions
         self._renumber()
@@ -59,25 +59,28 @@ class Eligibility:
         """By kind and audience: who is dealt to. Doubts never keep out half of a job's workers."""
         if not self.avoided:
             return self.allowed
-        if not self._heeded or self._heeded[0] is not self.allowed:
-            flags, counts = np.zeros_like(self.allowed), [0, *map(self._present.get, self._kinds, repeat(0))]
+        if not self._doubted or self._doubted[0] is not self.allowed:
+            flags = np.zeros_like(self.allowed)
             for terms, audience in self._audiences.items():
                 fleets = (self.avoided.get(terms.owner or one.team or UNOWNED, ()) for one in self._kinds)
                 flags[1:, audience] = [
                     one.name in names and one.name not in self._spared
                     for one, names in zip(self._kinds, fleets, strict=True)
                 ]
-            flags &= 2 * (counts @ (flags & self.allowed)) < counts @ self.allowed
-            self._heeded = self.allowed, self.allowed & ~flags
-        return self._heeded[1]
+            self._doubted, self._heeded = (self.allowed, flags & self.allowed), None
+        if self._heeded is None:
+            allowed, flags = self._doubted
+            counts = np.bincount(self._workers.kind.take(self._present, mode="clip"), minlength=len(allowed))
+            self._heeded = allowed & ~(flags & (2 * (counts @ flags) < counts @ allowed))
+        return self._heeded
 
     def avoid(self, avoided: Mapping[str, frozenset[str]], spared: Set[str], are_present: Array) -> None:
         if avoided != self.avoided:
             self.avoided = dict(avoided)
             self._renumber()
-        counts = np.bincount(self._workers.kind[are_present]).tolist()
-        self._spared, self._heeded = frozenset(spared), None
-        self._present = dict(zip(self._kinds, counts[1:], strict=False))
+        if spared != self._spared:
+            self._spared, self._doubted = frozenset(spared), None
+        self._present, self._heeded = where(are_present), None
 
     def invited(self, job: int, versions: Set[str] = frozenset()) -> Array:
         """By kind: who could run it but for verdicts, with one of these versions if any are given."""

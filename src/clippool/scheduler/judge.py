@@ -45,6 +45,7 @@ class Judge:
         self.pauses = 0  # while the driver has any, every job is held
         self.probations: dict[Subject, Probation] = {}
         self.avoided: Mapping[str, frozenset[str]] = {}  # as `record.doubts.Doubts` has them
+        self._spared = set[str]()  # suspects run on, so that they can be convicted
         self.checks, self._probation_credit = Checks(state, self._convict), float(MAX_PROBATION_CREDIT)
         self._stored = 0.0, 0.0, 0.0
 
@@ -102,6 +103,11 @@ class Judge:
         for subject in self._state.eligibility.verdicts.keys() & self._state.accounts.rows.keys():
             self._state.accounts.clear(self._state.accounts.rows[subject])
 
+    def heed_doubts(self) -> None:
+        """Call it in each turn, before anything is dealt."""
+        if self.avoided or self._state.eligibility.avoided:
+            self._state.eligibility.avoid(self.avoided, self._spared, are_present(self._state))
+
     def review(self, running: Running, now: float) -> bool:
         """Returns whether it has finished a pass over every job."""
         state = self._state
@@ -117,9 +123,7 @@ class Judge:
             state.accounts.trim(np.unique(state.workers.account))
             # These may close at a goal or a deadline. A fleet that is starting has workers that seem slow.
             hasty.name_unvouched(state, now > state.jobs.ends_at - state.jobs.deadline_s + LEASE_S)
-        if self.avoided or state.eligibility.avoided:
-            suspects = {name for name, _ in state.accounts.subject[are_suspects(state)]}
-            state.eligibility.avoid(self.avoided, suspects, are_present(state))
+        self._spared = {name for name, _ in state.accounts.subject[are_suspects(state)]}
         self.checks.review(now)
         if self.probations:
             self._try_convicts(now)

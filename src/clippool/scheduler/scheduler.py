@@ -144,6 +144,7 @@ class Scheduler:
             matching.match(state, now)
         if state.eligibility.has_narrowed:
             upkeep.stop_barred(state, now)
+        self.judge.heed_doubts()
         settling.settle(state, now)
         if state.limits.count:
             limits.review(state, now)
