@@ -13,6 +13,8 @@ from shutil import which
 
 import pytest
 
+from benchmarks.hard.loads import LOADS
+
 ROOT = Path(__file__).parent.parent
 TIMEOUT_S = 540
 FIGURE = re.compile(r"\d\.\d|\d%|\d µs|': \d")
@@ -126,6 +128,12 @@ def test_a_benchmark_that_starts_a_cluster_runs(name, tmp_path):
 
 
 @pytest.mark.integration
+@pytest.mark.parametrize("name", LOADS)
+def test_a_hard_load_runs(name, tmp_path):
+    assert FIGURE.search(output_of("hard", f"{name} {LOADS[name].TINY}", tmp_path))
+
+
+@pytest.mark.integration
 @pytest.mark.computes
 def test_the_benchmarks_that_are_not_run_can_be_imported():
     """`crowd` reads its host as it is imported."""
@@ -138,4 +146,5 @@ def test_each_benchmark_is_run_or_has_a_reason_not_to_be():
     folder = ROOT / "benchmarks"
     found = [path.stem for path in folder.glob("[!_]*.py")]
     found += [path.parent.name for path in folder.glob("*/__main__.py")]
-    assert sorted(found) == sorted(name.removesuffix(".py") for name in (*COMPUTING, *ON_A_CLUSTER, *NOT_RUN))
+    known = "hard", *COMPUTING, *ON_A_CLUSTER, *NOT_RUN
+    assert sorted(found) == sorted(name.removesuffix(".py") for name in known)

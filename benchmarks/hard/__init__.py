@@ -1,0 +1,1 @@
+"""Loads that a scheduler is likely to handle badly."""

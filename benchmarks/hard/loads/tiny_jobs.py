@@ -1,0 +1,47 @@
+"""A sweep of tiny jobs, which one client submits at once and awaits.
+
+`--jobs 10 --shards 2500 --each 20` is the control, with the same rollouts in large jobs.
+"""
+
+import asyncio
+
+import uvloop
+
+import clippool
+from benchmarks.hard import task
+from benchmarks.hard.parts import job_options
+from benchmarks.hard.rig import PATIENCE_S, Rig, now, spread
+
+TINY = "--jobs 20 --shards 5 --workers 2 --seconds 0.01"
+SUBMITS_AT_ONCE = 200
+
+
+async def _sweep(jobs, shards, each, seconds):
+    """Returns when the last was accepted."""
+
+    async def one(number):
+        async with submitting:
+            job = await client.submit(f"j{number}", **job_options(shards, each, s=seconds, spread=0.5))
+        accepted_at = now()
+        task.check(await job.result(timeout=PATIENCE_S), shards, each)
+        return accepted_at
+
+    async with clippool.AsyncClient(timeout=PATIENCE_S) as client:
+        submitting = asyncio.Semaphore(SUBMITS_AT_ONCE)
+        return max(await asyncio.gather(*map(one, range(jobs))))
+
+
+def run(jobs=10_000, shards=50, each=1, workers=40, slots=64, seconds=0.2):
+    with Rig() as rig:
+        rig.start_small_jobs()
+        rig.fleet(workers, slots)
+        rig.wait_for_workers(workers, "run")
+        span, work_s = rig.span(), jobs * shards * each * seconds / workers / slots
+        accepted_s = uvloop.run(_sweep(jobs, shards, each, seconds)) - span.began
+        print(span.stop())
+        print(
+            f"That is {span.seconds / work_s:.2f} times the work, "
+            f"and {span.cpu_s / jobs * 1e3:.1f} ms of CPU a job. "
+            f"All were accepted after {accepted_s:.1f} s. The largest process took {rig.peak_mb:.0f} MB"
+        )
+        print("Small jobs:", spread(rig.small_jobs_s(span.began)))
