@@ -52,6 +52,7 @@ ON_A_CLUSTER = {
     "large_jobs.py": "--cpus {three_cores} --shards 200 --metrics 2 --groups 2",
     "main_job": "local {folder}/out --jobs 2 --shards 10 --workers 2 --slots 32 --mean-s 0.1 --reducers 1",
     "pauses.py": "uris --shards 2000 --settle-s 0.1",
+    "peak_rate": "--tasks 2 --workers 4 --mean-s 0.1 --rollouts 200 --reducers 1 --warm-s 1 --hold-s 1",
     "provenance_cost.py": "1 50 1",
     "ranking": "3 40 0 1",
     "record_cluster": "50 1",

@@ -1,0 +1,191 @@
+"""Offers a local cluster as many rollouts as a fleet can run, and prints what it carries and what that costs.
+
+python -m benchmarks.peak_rate --cluster-cpus 0-11 --load-cpus 12-31 --tasks 12 --workers 5000 --slots 160
+
+The fleet offers WORKERS x SLOTS / MEAN_S rollouts a second, each with its length and `uri`. A rollout is
+*saved* when its worker is told to forget its score. It exits with 1 if a result is wrong.
+"""
+
+import argparse
+import asyncio
+import gc
+import logging
+import mmap
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import psutil
+import uvloop
+
+import clippool
+from benchmarks.peak_rate import faults, table
+from benchmarks.peak_rate.fleet import BIN_S, COUNTED, Fleet
+from benchmarks.peak_rate.team import Team
+from clippool.dispatch.places import Places
+from clippool.node.local import LocalCluster
+from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.placement.partitions import node_of
+from clippool.simulate.chaos.sandbox import Sandbox
+from clippool.simulate.processes import allow_many_connections
+
+MOST_S = 3600
+OPTIONS = {
+    "tasks": (1, "which share the workers and the jobs evenly"),
+    "workers": (1000, ""),
+    "slots": (88, "of each worker"),
+    "mean_s": (1.0, "of a rollout"),
+    "rollouts": (40_000, "of each job"),
+    "jobs": (0, "open at once. By default, enough to fill the slots three times"),
+    "nodes": (3, ""),
+    "reducers": (4, "of each node"),
+    "cluster_cpus": ("", "as 0-11"),
+    "load_cpus": ("", "the fleet has a process for each of them but one"),
+    "warm_s": (8.0, "from the first jobs' acceptance to the hold"),
+    "hold_s": (20.0, "over which the rate and the cost are taken"),
+    "fault": ("", f"after the hold, one of {', '.join(faults.FAULTS)}"),
+    "fault_s": (12.0, "how long it lasts"),
+    "after_s": (20.0, "how long the run goes on after it"),
+    "logs": ("", "a folder for the nodes' logs"),
+}
+
+
+def cpus_in(text):
+    first, _, last = text.partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
+def run_fleet(*arguments):
+    async def run():
+        await Fleet(*arguments).run()
+
+    logging.disable(logging.ERROR)  # uvloop logs each TLS connection that a fault cuts
+    gc.disable()
+    uvloop.run(run())
+
+
+def start_site(options, stack):
+    folder, sandbox = Path(stack.enter_context(tempfile.TemporaryDirectory())), None
+    if options.apart or options.fault.startswith("cut"):
+        sandbox = Sandbox.enter([f"n{number + 1}" for number in range(options.nodes)])
+
+    def prefix(name):
+        words = ["taskset", "-c", options.cluster_cpus] if options.cluster_cpus else []
+        words += faults.slow_disk_prefix(folder, name) if options.fault == "slow-disk" else []
+        return words + (sandbox.prefix(name) if sandbox else [])
+
+    hosts = sandbox and list(sandbox.addresses.values())
+    cluster = LocalCluster(folder / "cluster", options.nodes, options.reducers, hosts=hosts, prefix=prefix)
+    for name in cluster.names if options.logs else ():
+        Path(options.logs).mkdir(parents=True, exist_ok=True)
+        stack.callback(shutil.copy, cluster.log_path(name), options.logs)
+    return SimpleNamespace(cluster=stack.enter_context(cluster), sandbox=sandbox, folder=folder)
+
+
+def start_fleet(options, tasks, stack):
+    """Returns its processes, the counts of each, and the Unix time at which those begin."""
+    parts = min(max(len(os.sched_getaffinity(0)) - 1, 1), options.workers)
+    shape, zero_s = (parts, int(MOST_S / BIN_S), len(COUNTED)), time.time()
+    counts = np.frombuffer(mmap.mmap(-1, 4 * int(np.prod(shape))), np.int32).reshape(shape)
+    names = [(f"w{at}", tasks[at % len(tasks)], f"z{at % 3}") for at in range(options.workers)]
+    processes = []
+    for part in range(parts):
+        arguments = names[part::parts], options.slots, options.mean_s, counts[part], zero_s
+        process = multiprocessing.get_context("fork").Process(target=run_fleet, args=arguments)
+        process.start()
+        stack.callback(process.kill)
+        processes.append(process)
+    return processes, counts, zero_s
+
+
+def used(cluster, processes):
+    """By process: its kind, its seconds in user and kernel mode, and its memory."""
+    found = {}
+    kinds = {pid: "other" for name in cluster.names for pid in cluster.pids(name)}
+    kinds |= {pid: name for name in cluster.names for pid in cluster.reducer_pids(name)}
+    for pid, kind in (kinds | {process.pid: "load" for process in processes}).items():
+        with suppress(psutil.Error):
+            process = psutil.Process(pid)
+            found[pid] = table.Used(kind, *process.cpu_times()[:2], process.memory_info().rss)
+    return time.time(), found
+
+
+async def measure(options, site, tasks, processes):
+    loop, cluster, marks = asyncio.get_running_loop(), site.cluster, SimpleNamespace(fault=None)
+    jobs = options.jobs or 3 * options.workers * options.slots // options.rollouts
+    jobs, places = max(jobs, 3 * len(tasks)), Places(list(reducers_of(cluster.config.nodes)), 0)
+    marks.leaders = [places.owner_of(task) for task in tasks]
+
+    def cause_fault():
+        began_s = time.time()
+        for wait_s in faults.FAULTS[options.fault](site, node_of(marks.leaders[0]), options.fault_s):
+            time.sleep(wait_s)
+        ended_s = time.time()
+        cluster.wait_healthy()
+        return began_s, ended_s, time.time()
+
+    async with clippool.AsyncClient(timeout=120) as client, asyncio.TaskGroup() as group:
+        team = Team(client, options.rollouts)
+        keepers = [group.create_task(team.keep_one_open(tasks[at % len(tasks)])) for at in range(jobs)]
+        while team.submitted < jobs:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(options.warm_s)
+        marks.before = used(cluster, processes)
+        print("holding", flush=True)
+        await asyncio.sleep(options.hold_s)
+        marks.after = used(cluster, processes)
+        if options.fault:
+            marks.fault = await loop.run_in_executor(site.thread, cause_fault)
+            await asyncio.sleep(options.after_s)
+        marks.ended_s = time.time()
+        for keeper in keepers:
+            keeper.cancel()
+    return team, marks
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    for name, (default, meaning) in OPTIONS.items():
+        parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default, help=meaning)
+    parser.add_argument(
+        "--apart", action="store_true", help="a network for each node, and TLS. It needs root"
+    )
+    options = parser.parse_args()
+    if options.fault and options.fault not in faults.FAULTS:
+        parser.error(f"no such fault: {options.fault}")
+    tasks = [f"peak:task{number}" for number in range(options.tasks)]
+    allow_many_connections()
+    with ExitStack() as stack:
+        site = start_site(options, stack)
+        site.thread = stack.enter_context(
+            ThreadPoolExecutor(1)
+        )  # a node ends with the thread that started it
+        os.environ.update(site.cluster.env())
+        if options.load_cpus:
+            os.sched_setaffinity(0, cpus_in(options.load_cpus))
+        processes, counts, zero_s = start_fleet(options, tasks, stack)
+        team, marks = uvloop.run(measure(options, site, tasks, processes))
+        if not all(process.is_alive() for process in processes):
+            sys.exit("a process of the fleet has failed")
+        for process in processes:
+            process.kill()
+        table.show(options, marks, counts, zero_s)
+        read = team.audit()
+    print(
+        f"{len(team.final):,} results were checked, {read:,} of them rollout by rollout, and "
+        f"{len(team.wrong)} were wrong. "
+        f"{team.redrawn:,} rollouts were redrawn, and {team.refused} submits refused"
+    )
+    sys.exit(bool(team.wrong))
+
+
+if __name__ == "__main__":
+    main()

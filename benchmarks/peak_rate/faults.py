@@ -1,0 +1,81 @@
+"""What may befall the node that leads the first task. Each is a generator that yields how long to wait."""
+
+import subprocess
+import time
+
+SLOW_SYNC_S, STARVED_SHARE, STARVED_PERIOD_S, MOVE_EVERY_S = 0.25, 0.1, 0.1, 3.0
+SLOW_SYNC = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void hold(void) { if (!access(getenv("SLOW_FLAG"), F_OK)) usleep(MICROSECONDS); }
+int fsync(int file) { hold(); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { hold(); return syscall(SYS_fdatasync, file); }
+""".replace("MICROSECONDS", str(round(SLOW_SYNC_S * 1e6)))
+
+
+def slow_disk_prefix(folder, name):
+    """For a node whose syncs are to be slow while its flag exists."""
+    if not (library := folder / "slow.so").exists():
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SLOW_SYNC.encode(), check=True
+        )
+    return ["env", f"LD_PRELOAD={library}", f"SLOW_FLAG={folder / name}.slow"]
+
+
+def kill(site, name, for_s):
+    site.cluster.kill(name)
+    yield for_s
+    site.cluster.start(name)
+
+
+def restart_all(site, _, for_s):
+    site.cluster.kill(*site.cluster.names)
+    yield for_s
+    site.cluster.start(*site.cluster.names)
+
+
+def pause(site, name, for_s):
+    site.cluster.pause(name)
+    yield for_s
+    site.cluster.resume(name)
+
+
+def cut_inward(site, name, for_s):
+    site.sandbox.drop(set(site.cluster.names) - {name}, [name])
+    yield for_s
+    site.sandbox.heal()
+
+
+def cut_outward(site, name, for_s):
+    site.sandbox.drop([name], set(site.cluster.names) - {name})
+    yield for_s
+    site.sandbox.heal()
+
+
+def starve(site, name, for_s):
+    until = time.monotonic() + for_s
+    while time.monotonic() < until:
+        site.cluster.pause(name)
+        yield (1 - STARVED_SHARE) * STARVED_PERIOD_S
+        site.cluster.resume(name)
+        yield STARVED_SHARE * STARVED_PERIOD_S
+
+
+def slow_disk(site, name, for_s):
+    (flag := site.folder / f"{name}.slow").touch()
+    yield for_s
+    flag.unlink()
+
+
+def keep_moving(site, name, for_s):
+    """Its tasks leave it and come back, again and again."""
+    for _ in range(round(for_s / MOVE_EVERY_S / 2)):
+        yield from pause(site, name, MOVE_EVERY_S)
+        yield MOVE_EVERY_S
+
+
+FAULTS = {
+    fault.__name__.replace("_", "-"): fault
+    for fault in (kill, restart_all, pause, cut_inward, cut_outward, starve, slow_disk, keep_moving)
+}

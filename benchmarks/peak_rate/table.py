@@ -1,0 +1,75 @@
+"""Prints a run's figures."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.peak_rate.fleet import BIN_S, FRAMES, LATE_MS, SAVES, SESSIONS, STARTS
+
+NORMAL_SHARE, WINDOW_S = 0.9, 1.0
+
+
+class Used(NamedTuple):
+    kind: str  # a reducer's node, or "other" for the rest of a node, or "load"
+    user_s: float
+    kernel_s: float
+    memory_bytes: int
+
+
+def back_after_s(starts, normal):
+    """When the last second began that had too few starts, or None if that is the run's last."""
+    window = round(WINDOW_S / BIN_S)
+    are_low = np.convolve(starts, np.ones(window), "valid") < NORMAL_SHARE * normal * WINDOW_S
+    return None if are_low[-1] else BIN_S * (are_low.nonzero()[0].max(initial=-1) + 1)
+
+
+def show(options, marks, counts, zero_s):
+    def between(began_s, ended_s, column):
+        return counts[:, round((began_s - zero_s) / BIN_S) : round((ended_s - zero_s) / BIN_S), column]
+
+    def rate(began_s, ended_s, column=SAVES):
+        return between(began_s, ended_s, column).sum(0).mean() / BIN_S
+
+    (began_s, before), (ended_s, after) = marks.before, marks.after
+    hold, cores, kernel = (began_s, ended_s), {}, 0.0
+    for pid, used in after.items():
+        was = before.get(pid, Used("", 0, 0, 0))
+        kernel_s = used.kernel_s - was.kernel_s
+        cores.setdefault(used.kind, []).append((used.user_s - was.user_s + kernel_s) / (ended_s - began_s))
+        kernel += (used.kind != "load") * kernel_s / (ended_s - began_s)
+    load, other, saved = cores.pop("load"), sum(cores.pop("other")), rate(*hold)
+    nodes = other + sum(map(sum, cores.values()))
+    offered = options.workers * options.slots / options.mean_s
+    print(f"{saved:,.0f} saved a second, of {offered:,.0f} offered, in {rate(*hold, FRAMES):,.0f} frames")
+    print(
+        f"{1e6 * nodes / max(saved, 1):.1f} µs of the nodes for a rollout: "
+        f"{nodes:.2f} cores, {kernel:.2f} in the kernel"
+    )
+    print(f"cores outside the reducers: {other:.2f}. Leaders: {' '.join(sorted(marks.leaders))}")
+    for node, shares in cores.items():
+        print(f"cores of {node}'s reducers:", *(f"{share:.2f}" for share in shares))
+    largest = [
+        max(one.memory_bytes for one in used.values() if one.kind in cores) / 1e6 for used in (before, after)
+    ]
+    print(f"the largest reducer went from {largest[0]:,.0f} to {largest[1]:,.0f} MB")
+    late_ms = between(*hold, LATE_MS).max(0)
+    print(
+        f"the load took {sum(load):.2f} cores, and at most {max(load):.2f} a process. Its ticks were up to "
+        f"{late_ms.max()} ms late. It began {between(*hold, SESSIONS).sum():,} sessions in the hold"
+    )
+    seconds = np.arange(zero_s, marks.ended_s - 1)
+    print("thousands saved in each second:", *(f"{rate(at, at + 1) / 1000:.0f}" for at in seconds))
+    if marks.fault:
+        (fault_s, healed_s, healthy_s), normal = marks.fault, rate(*hold, STARTS)
+        print(
+            f"{options.fault} from {fault_s - zero_s:.0f} to {healed_s - zero_s:.0f} s: "
+            f"{rate(fault_s, healed_s) / max(saved, 1):.0%} of the rate. "
+            f"Healthy {healthy_s - healed_s:.1f} s later. "
+            f"{between(fault_s, marks.ended_s, SESSIONS).sum():,} sessions began"
+        )
+        for name, span in ("it began", (fault_s, healed_s)), ("it ended", (healed_s, marks.ended_s)):
+            back_s = back_after_s(between(*span, STARTS).sum(0), normal)
+            print(
+                f"after {name}, starts were",
+                "not back at 90%" if back_s is None else f"back at 90% in {back_s:.1f} s",
+            )
