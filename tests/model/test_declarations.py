@@ -24,6 +24,11 @@ def submission(**fields):
             "'cost' is not one of the job's metrics",
         ),
         ({"score_on_timeout": {}}, "names no metric"),
+        ({"preempts": True, "task": None}, "preempts needs a task"),
+        ({"affinity": ""}, "affinity"),
+        ({"needs": "gpu"}, "Expected `array`"),
+        ({"needs": ["a gpu"]}, r"needs\[0\]"),
+        ({"group_needs": {"vision": ["gpu"]}}, "group_needs: 'vision' is not one of the job's groups"),
     ],
 )
 def test_a_declaration_that_cannot_apply_is_refused(fields, error):
@@ -35,3 +40,10 @@ def test_from_job_carries_them_on_unless_others_are_given():
     old = submission(task="t", seeded=True, score_on_error=0, rollout_timeout_s=5).spec
     new = submission(from_job="old", rollout_timeout_s=9).completed_from(old)
     assert (new.seeded, new.score_on_error, new.rollout_timeout_s) == (True, 0, 9)
+
+
+def test_from_job_carries_on_where_a_job_belongs():
+    groups = {"groups": {"a": [[0, 1]], "b": [[2, 3]]}}
+    old = submission(task="t", affinity="m", needs=["x"], group_needs={"b": ["y"]}, preempts=True, **groups)
+    new = submission(from_job="old", **groups).completed_from(old.spec)
+    assert (new.affinity, new.preempts, new.needs_by_group) == ("m", True, [{"x"}, {"x", "y"}])

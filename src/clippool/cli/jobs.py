@@ -126,6 +126,18 @@ def submit(
     ] = None,
     task_version: Annotated[str | None, _option("Only workers of this version get shards.", "TEXT")] = None,
     priority: Annotated[int | None, _option("Workers serve a higher one first.", "N")] = None,
+    preempts: Annotated[
+        bool, typer.Option("--preempts", help="It may stop your running rollouts of lower priority.")
+    ] = False,
+    affinity: Annotated[
+        str | None, _option("What workers load for it, such as a checkpoint. They stay with one.", "TEXT")
+    ] = None,
+    needs: Annotated[
+        list[str] | None, _option("What a worker must have, such as gpu. Repeat it for more.", "NAME")
+    ] = None,
+    group_needs: Annotated[
+        list[str] | None, _option("The same for one group, such as vision=gpu. Repeat it.", "GROUP=NAME")
+    ] = None,
     max_attempts: Annotated[int | None, _option("Failures before a rollout is given up.", "N")] = None,
     seeded: Annotated[
         bool, typer.Option("--seeded", help="A rollout gives the same score whenever it runs.")
@@ -198,6 +210,10 @@ def submit(
         "stop": {name: value for name, value in goal.items() if value is not None} or None,
         "task_version": task_version,
         "priority": priority,
+        "preempts": preempts or None,
+        "affinity": affinity,
+        "needs": needs or None,
+        "group_needs": _needs_by_group(group_needs) if group_needs else None,
         "max_attempts": max_attempts,
         "seeded": seeded or None,
         "rollout_timeout_s": rollout_timeout_s,
@@ -227,6 +243,16 @@ def submit(
             _show_result(client, job_id, timeout, as_json)
         else:
             _show(handle.status(), as_json)
+
+
+def _needs_by_group(pairs: list[str]) -> dict[str, list[str]]:
+    needs: dict[str, list[str]] = {}
+    for pair in pairs:
+        group, _, need = pair.rpartition("=")
+        if not (group and need):
+            raise typer.BadParameter(f"{pair!r} is not GROUP=NAME", param_hint="--group-needs")
+        needs.setdefault(group, []).append(need)
+    return needs
 
 
 def status(job_id: JobId, as_json: AsJson = False) -> None:

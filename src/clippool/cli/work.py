@@ -36,6 +36,10 @@ def worker(
     task_version: Annotated[
         str | None, typer.Option(help="A job with a `task_version` runs only on workers that have the same.")
     ] = None,
+    has: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="What a job may need of it, such as gpu. Repeat it for more."),
+    ] = None,
     processes: Annotated[
         int, typer.Option("--processes", "--slots", min=1, help="Processes that run the task.")
     ] = 1,
@@ -63,7 +67,7 @@ def worker(
     from clippool.worker.process import serve
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    asyncio.run(serve(task, task_version, processes, name, zone, mates_port, concurrency))
+    asyncio.run(serve(task, task_version, processes, name, zone, mates_port, concurrency, has or ()))
 
 
 def workers(context: typer.Context, as_json: AsJson = False) -> None:

@@ -12,6 +12,7 @@ from msgspec import Meta
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.named_limits import MAX_JOB_LIMITS, MAX_RUNNING, LimitName
+from clippool.model.placing import Affinity, Needs
 from clippool.model.ranges import Ranges, ids_in
 from clippool.model.sharing import Teams
 from clippool.model.stop import Goal
@@ -123,6 +124,11 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     max_running: Annotated[int, Meta(ge=1, le=MAX_RUNNING)] | None = None  # rollouts at once
     limits: Annotated[tuple[LimitName, ...], Meta(min_length=1, max_length=MAX_JOB_LIMITS)] | None = None
     top_ups: int = 0  # the service counts the times that a `from_job` has added rollouts to its shards
+    # Format 14
+    affinity: Affinity | None = None  # what a worker loads to run it, such as a checkpoint
+    needs: Needs = ()  # what a worker must have, to run any of it
+    group_needs: dict[Name, Needs] | None = None  # and what else, to run these groups
+    preempts: bool = False  # it may stop its owner's running draws of lower priority
 
 
 _written_assignment = vars(_Fields)["assignment"]
@@ -201,6 +207,12 @@ class Spec(_Fields, frozen=True):
     @property
     def first_range(self) -> tuple[float, float] | None:
         return next(iter(self.metrics.values())).value_range if self.metrics else self.value_range
+
+    @property
+    def needs_by_group(self) -> list[frozenset[str]]:
+        """All that a worker must have, by place in `list(groups)`. With no groups there is one entry."""
+        further = self.group_needs or {}
+        return [frozenset((*self.needs, *further.get(name, ()))) for name in self.groups or [""]]
 
     def name_of(self, shard: int) -> str | None:
         return self.shard_names[shard] if self.shard_names and shard < len(self.shard_names) else None

@@ -18,6 +18,7 @@ from clippool.model.stop import Goal
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 DECLARED_SCORES = ("score_on_timeout", "score_on_error")
 _WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits")
+_PLACING_FIELDS = ("affinity", "needs", "group_needs", "preempts")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
 
 
@@ -78,7 +79,7 @@ class Submission(NamedTuple):
                 msgspec.structs.replace(self.spec, seed=source.seed) if self.spec.seed is None else self.spec
             )
         supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
-        supplied |= {name: getattr(source, name) for name in (*_WORKER_FIELDS, "seeded")}
+        supplied |= {name: getattr(source, name) for name in (*_WORKER_FIELDS, *_PLACING_FIELDS, "seeded")}
         kept = {"seed": source.seed if self.spec.seed is None else self.spec.seed}
         return _convert(supplied | self.given | kept | self._rollouts_from(source), Spec)
 
@@ -128,7 +129,9 @@ def _meaning(spec: Spec, field: str) -> object:
         return msgspec.structs.replace(value, baseline_scores=None, baseline_doubted=())
     if field == "without_shards":
         return shard_set(value or [], spec.shards, field)
-    return set(value or ()) if field in ("without_workers", "limits") else value
+    if field == "group_needs":
+        return {group: set(needs) for group, needs in (value or {}).items() if needs}
+    return set(value or ()) if field in ("without_workers", "limits", "needs") else value
 
 
 def _with_booleans_apart(value: Any) -> Any:
@@ -198,12 +201,13 @@ def _check(spec: Spec) -> None:
 
 def check_rollout_rules(spec: Spec) -> None:
     """Refuses time-outs and scores that workers could not apply. `from_job` must have supplied its fields."""
-    for name in _WORKER_FIELDS:
+    for name in (*_WORKER_FIELDS, *(one for one in _PLACING_FIELDS if getattr(spec, one))):
         if getattr(spec, name) is not None and not spec.task:
             raise Invalid(f"{name} needs a task: it applies to jobs that `clippool worker` runs")
-    for group in spec.rollout_timeout_s if isinstance(spec.rollout_timeout_s, dict) else ():
-        if group not in (spec.groups or ()):
-            raise Invalid(f"rollout_timeout_s: {group!r} is not one of the job's groups")
+    for name in "rollout_timeout_s", "group_needs":
+        for group in by_group if isinstance(by_group := getattr(spec, name), dict) else ():
+            if group not in (spec.groups or ()):
+                raise Invalid(f"{name}: {group!r} is not one of the job's groups")
     for name in DECLARED_SCORES:
         given, ranges = getattr(spec, name), spec.metric_ranges or {}
         if not isinstance(given, dict):

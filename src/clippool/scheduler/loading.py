@@ -101,6 +101,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
         on_timeout := _by_name(spec, spec.score_on_timeout),
         parity=(policy.data, policy.parity) if (policy := spec.policy).kind == "parity" else None,
         max_attempts=spec.max_attempts,
+        affinity=spec.affinity,
     )
     packed = msgspec.msgpack.encode(brief)
     jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed

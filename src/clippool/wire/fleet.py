@@ -37,6 +37,7 @@ from enum import IntEnum
 
 import msgspec
 
+from clippool.model.placing import Affinity
 from clippool.model.summaries import Blocks
 from clippool.wire.work import WorkerInfo
 
@@ -113,6 +114,7 @@ class Hello(msgspec.Struct, frozen=True, gc=False):
     worker: WorkerInfo
     held: bytes = b""  # as HELD
     jobs: dict[int, str] = {}  # the id of each job in `held`, by token
+    affinity: Affinity | None = None  # that of its latest grant which had one
 
 
 # An answer is an ANSWER, its ORDERs, their shards' names, its briefs, and its refusal in UTF-8.
@@ -169,6 +171,7 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     on_timeout: dict[str, float] | None = None
     parity: tuple[int, int] | None = None  # its K and M. See `wire.parity`
     max_attempts: int = 3
+    affinity: str | None = None
 
     @property
     def blocks(self) -> Blocks:

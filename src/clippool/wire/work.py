@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from clippool.model import limits
+from clippool.model.placing import Has
 
 MAX_SLOTS = 4096
 MAX_POLL_S = 2.0
@@ -47,3 +48,4 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     token: str = ""
     zone_is_host: bool | None = None  # whether `zone` is the name of its own machine
     token_id: str = ""  # tells the token from others that have had its name
+    has: Has = ()  # what a job may name in `needs`

@@ -33,9 +33,11 @@ class Worker:
         concurrency: int,
         task_version: str | None = None,
         peers: ParityPeers | None = None,
+        has: Sequence[str] = (),
     ) -> None:
         self._peers, mailbox = peers, peers.mailbox if peers else None
         info = partial(WorkerInfo, run_id=os.urandom(4).hex(), zone_is_host=zone == socket.gethostname())
+        info = partial(info, has=tuple(sorted(set(has))))
         infos = [info(name, task, zone, processes * concurrency, mailbox, task_version) for task in tasks]
         self._machine = machine = WorkerMachine(infos, processes, concurrency, Random())
         self._loop, self._link, self._printer = asyncio.get_running_loop(), link, Printer()

@@ -33,6 +33,7 @@ async def serve(
     zone: str | None,
     parity_port: int,
     concurrency: int = 1,
+    has: Sequence[str] = (),
 ) -> None:
     """The first SIGTERM or Ctrl-C drains, the second interrupts what is running, and the third exits."""
     slots = processes * concurrency
@@ -48,14 +49,14 @@ async def serve(
             raise Invalid(f"--task must be MODULE:FUNCTION, such as my_eval:run_shard, not {task!r}")
         options = {"name": name, "task": task, "zone": zone, "slots": slots, "task_version": version}
         try:
-            msgspec.convert(options, WorkerInfo)
+            msgspec.convert(options | {"has": has}, WorkerInfo)
         except msgspec.ValidationError as error:
             raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
     _allow_files(slots)
     words = f"worker {name!r} runs {' and '.join(tasks)} in {slots} slot{'s' * (slots > 1)}"
     link = FleetLink(Access.of(None, None, None))
     with closing(await ParityPeers.listen(await _own_address(), parity_port)) as peers:
-        await _run(Worker(link, name, tasks, zone, processes, concurrency, version, peers), words)
+        await _run(Worker(link, name, tasks, zone, processes, concurrency, version, peers, has), words)
 
 
 async def _run(worker: Worker, greeting: str) -> None:

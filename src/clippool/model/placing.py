@@ -1,0 +1,14 @@
+"""The names by which a job says where its rollouts belong."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+MAX_NEEDS = 16  # of a job, or of one of its groups
+MAX_HAS = 64  # of a worker
+MAX_AFFINITY_CHARS = 512
+
+Need = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._:/@-]{0,63}(?![\s\S])")]
+Needs = Annotated[tuple[Need, ...], Meta(max_length=MAX_NEEDS)]
+Has = Annotated[tuple[Need, ...], Meta(max_length=MAX_HAS)]
+Affinity = Annotated[str, Meta(min_length=1, max_length=MAX_AFFINITY_CHARS)]
