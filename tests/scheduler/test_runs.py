@@ -1,10 +1,11 @@
 """Shard functions, with the real workers' logic."""
 
+from collections import Counter
 from random import Random
 
 import pytest
 
-from tests.scheduler.agents import FORMS, LATER, Agents
+from tests.scheduler.agents import FORMS, LATER, Agents, except_first
 
 POLICIES = "none", "hedge", "replicate:2"
 
@@ -93,3 +94,53 @@ def test_a_hang_between_rollouts_costs_one_draw_though_its_stop_takes_a_while():
     stall_once(world.workers[0], 1)
     world.until(lambda: job.over_at, 200)
     assert [row.rollout % 5 for row in job.lost] == [1]
+
+
+def test_a_hang_between_rollouts_is_stopped_in_time_though_one_leader_follows_another():
+    world = Agents([1], "generator", lambda *_: (1, 0.1), turn_s=0.1)
+    stall_once(world.workers[0], 2)
+    for at_s in range(20, 200, 20):
+        world.after(at_s, world.new_leader)
+    job = world.submit(1, 5, deadline_s=600)
+    assert world.until(lambda: job.over_at, 200) < 75 and len(job.counted()) == 5
+    assert [row.rollout for row in job.lost] == [2]
+
+
+def test_a_new_leader_waits_as_long_between_rollouts_as_the_last_had_learnt_to():
+    world = Agents([1], "generator", lambda *_: (1, 0.1), turn_s=0.5)
+    agent, pauses_s = world.workers[0], {1: 30, 2: 120}
+    go_on = agent.virtual._go_on
+
+    def pause(process, call, now):
+        if pause_s := pauses_s.pop(call.position, 0):
+            world.at(now + pause_s, agent.feed, lambda now: go_on(process, call, now))
+        else:
+            go_on(process, call, now)
+
+    agent.virtual._go_on = pause
+    world.after(100, world.new_leader)
+    job = world.submit(1, 5)
+    world.finish()
+    assert not job.lost
+
+
+def test_a_new_leader_does_not_take_a_long_replay_for_a_hang():
+    world = Agents([2], "generator", except_first([(0, 90)], (None, 1), lambda *_: (1, 1)), turn_s=0.25)
+    job = world.submit(2, 100)
+    world.after(96, world.new_leader)
+    world.finish()
+    assert [row.rollout for row in job.lost] == [90]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_lists_whose_scores_are_often_out_of_range_cost_their_attempts_and_no_trials(seed):
+    random, calls = Random(seed), Counter()
+
+    def draw(_worker, shard, index, _number):
+        calls[shard] += index == 0
+        return 1e9 if shard < 4 and random.random() < 0.7 else 1, 0.01
+
+    world = Agents([1, 1], "list", draw, seed, turn_s=0.05)
+    world.submit(40, 8, min_coverage=0.5, deadline_s=600)
+    assert world.finish() < 30
+    assert [calls[shard] for shard in range(4)] == [3] * 4

@@ -14,7 +14,7 @@ from clippool.wire.fleet import Do
 
 _FROM_TABLE = (
     *("generation", "group", "rerun", "failures", "deaths", "has_failed"),
-    *("is_recorded", "family", "is_follower", "at"),
+    *("is_recorded", "family", "is_follower"),
 )
 
 
@@ -51,7 +51,7 @@ def _pair(state: State, rows: Array) -> None:
     for name in _FROM_TABLE:
         column = getattr(draws, name)
         column[claimed] = column[listed]
-    draws.phase[claimed] = OPEN
+    draws.phase[claimed], draws.at[claimed] = OPEN, np.minimum(draws.at[claimed], draws.at[listed])
     state.enlist(claimed, draws.run[listed])
     draws.age[claimed] = np.where(
         draws.is_busy[claimed], np.fmax(draws.age[claimed], draws.age[listed]), draws.age[claimed]

@@ -39,10 +39,17 @@ def longest_wait_s(state: State, jobs: Array) -> Array:
 
 
 def note_success(state: State, rows: Array, now: float) -> None:
-    jobs, job = state.jobs, state.draws.job[rows]
-    state.workers.has_scored[state.draws.worker[rows], job % JOB_MARKS] = True
-    jobs.sound_rollout[job], jobs.worked_at[job] = state.draws.rollout.take(rows), state.draws.at.take(rows)
+    draws, jobs, job, rollout = state.draws, state.jobs, state.draws.job[rows], state.draws.rollout.take(rows)
+    state.workers.has_scored[draws.worker[rows], job % JOB_MARKS] = True
+    jobs.worked_at[job] = draws.at.take(rows)
     end_streaks(state, rows, now)
+    if state.has_shard_workers:  # a shard is known to work only by its last rollout, if its call lost none
+        index = rollout % (per_shard := jobs.per_shard.take(job))
+        is_whole = (index == per_shard - 1) & ~state.runs.is_broken[draws.run[rows]] & ~draws.has_failed[rows]
+        is_whole |= ~state.workers.runs_shards[draws.worker[rows]]
+        is_noted = is_whole | (jobs.sound_rollout[job] < 0)
+        job, rollout = job[is_noted], (rollout - index * ~is_whole)[is_noted]
+    jobs.sound_rollout[job] = rollout
 
 
 def end_streaks(state: State, rows: Array, now: float) -> None:

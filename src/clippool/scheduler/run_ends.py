@@ -45,6 +45,17 @@ def settle(state: State, rows: Array, now: float) -> Array:
     return rows.compress(~(is_handed_back | is_lost | has_failed))
 
 
+def charge_along(state: State, unfit: Array) -> None:
+    """A list can give unfit scores to any draws. Each counts, or they would take their tries in turn.
+
+    Where the head has failed too, that decides the shard's last try, since it may yet be excused.
+    """
+    draws, is_along = state.draws, state.draws.is_along[unfit]
+    rows = unfit[is_along]
+    most = state.jobs.max_attempts[draws.job[rows]] - np.isin(draws.run[rows], draws.run[unfit[~is_along]])
+    draws.failures[rows], draws.has_failed[rows] = np.minimum(draws.failures[rows] + 1, most), True
+
+
 def _count_replays(state: State, heads: Array) -> None:
     """A generator has run the rollouts before its head, and a list all that are no part of its run."""
     draws, workers, worker = state.draws, state.workers, state.draws.worker.take(heads)
@@ -77,7 +88,10 @@ def review(state: State, now: float) -> None:
     limits_s = hangs.TIMES_P99 * state.groups.p99_s[group] * (1 + replays) + TIMES_WAIT * jobs.wait_s[job]
     limits_s = np.maximum(limits_s, hangs.MIN_LIMIT_S) * 2.0 ** np.minimum(failures, 30)
     patience_s = retries.PATIENCE * jobs.deadline_s[job]
-    is_patient = (failures >= jobs.max_attempts[job] - 1) | (state.workers.shards[draws.worker[rows]] == 0)
+    # A worker's first call may load a model, and one that an earlier leader began may be in a long replay.
+    is_adopted = runs.has_begun[draws.run[rows]] & (runs.scores[draws.run[rows]] == 0)
+    is_patient = (is_adopted | (state.workers.shards[draws.worker[rows]] == 0)) & ~draws.is_next[rows]
+    is_patient |= failures >= jobs.max_attempts[job] - 1
     is_hung = _waits_s(state, rows, now) > np.maximum(limits_s, patience_s * is_patient)
     if len(rows := rows[is_hung & (state.groups.timeout_s[group] == 0)]):
         draws.text[rows] = [_STALLED % one for one in _waits_s(state, rows, now).tolist()]

@@ -19,8 +19,11 @@ def values_of(scores: list[bytes]) -> Array:
     return np.frombuffer(b"".join(scores), "<f8")
 
 
-def fail_unfit(state: State, rows: Array) -> None:
-    """A score that does not fit its job is its draw's error. Nothing raised, so it gets no declared score."""
+def fail_unfit(state: State, rows: Array) -> Array:
+    """A score that does not fit its job is its draw's error. Nothing raised, so it gets no declared score.
+
+    Returns those draws.
+    """
     draws, moments = state.draws, state.moments
     metrics, counts = state.jobs.metrics[draws.job[rows]], sizes_of(draws.scores[rows].tolist()) // 8
     errors = {
@@ -37,6 +40,7 @@ def fail_unfit(state: State, rows: Array) -> None:
     for row, error in errors.items():
         draws.told[row], draws.cause[row] = Happened.LOST, Cause.ERROR
         draws.text[row] = draws.text[row][: draws.uri_bytes[row]] + error.encode()
+    return np.fromiter(errors, np.intp, len(errors))
 
 
 def tally_shards(state: State, jobs: Array, rollouts: Array, values: Array) -> None:

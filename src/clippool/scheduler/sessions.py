@@ -108,6 +108,19 @@ def _claim(state: State, greeted: Array, hellos: list[Hello], now: float) -> Non
     for name in "rollout", "draw", "session":
         getattr(draws, name)[rows] = held[name]
     state.occupy(rows, workers)
+    for worker, hello in zip(greeted.tolist(), hellos, strict=True):
+        if hello.waits:
+            _note_waits(state, worker, hello, now)
+
+
+def _note_waits(state: State, worker: int, hello: Hello, now: float) -> None:
+    """So that a hang between two rollouts is timed from its start, however many leaders follow each other."""
+    draws, seats = state.draws, state.seats
+    for seat, (waited_s, longest_s) in hello.waits.items():
+        is_sound = 0 <= seat < seats.size[worker] and 0 <= waited_s < math.inf and 0 <= longest_s < math.inf
+        if is_sound and (row := seats.draw[seats.first[worker] + seat]):
+            draws.at[row], draws.is_next[row] = now - waited_s, True
+            state.jobs.wait_s[draws.job[row]] = max(state.jobs.wait_s[draws.job[row]], longest_s)
 
 
 def _ask_about(state: State, token: int, job_id: str) -> None:

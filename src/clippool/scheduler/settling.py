@@ -21,7 +21,8 @@ def settle(state: State, now: float) -> None:
     rows = rows[(phase == OPEN) | (phase == TRIAL)]
     if not len(rows):
         return
-    scores.fail_unfit(state, rows[draws.told[rows] == SCORED])
+    if len(unfit := scores.fail_unfit(state, rows[draws.told[rows] == SCORED])):
+        run_ends.charge_along(state, unfit)
     if (is_trial := draws.phase[rows] == TRIAL).any():
         trials.judge(state, rows[is_trial], now)
         rows = rows[~is_trial]

@@ -69,6 +69,7 @@ class DrawTable(Table):
     most_age = column(np.float32, MAX_DEADLINE_S)  # its length, if its worker keeps its end back
     is_recorded = column(bool)  # as evidence on its worker, or is not to be
     is_along = column(bool)  # it starts and ends with an earlier draw of its run, so its length says nothing
+    is_next = column(bool)  # by a `Hello`, its call has scored the rollout before it, and has not begun it
     cause = column(np.uint8)
     retry_s = column(np.float32)
     scores = column(object, b"")
@@ -162,7 +163,7 @@ class JobTable(Table):
 
     scored_at = column(np.float64, -math.inf)
     wait_s = column(np.float64)  # the longest for which a shard function's draw has waited to begin
-    sound_rollout = column(np.intp, -1)  # one that has scored
+    sound_rollout = column(np.intp, -1)  # one that has scored. See `retries.note_success`
     streak = column(np.intp)  # of first failures, since its last score
     streak_worker = column(np.intp)  # the one that had them all, or -1
     failed_s = column(np.float32, math.inf)  # the least age of those failures

@@ -21,6 +21,7 @@ QUICK_HAZARD = 1.0  # a trial is quick if half of its length has no more than th
 FIRST_WAIT_S, MAX_WAIT_S = 0.25, 60.0
 OUTLIVING, OUTLIVING_S = 3, 10.0  # a trial works once it is so many times as old as a failure, and more
 MAX_TRIALS = 64  # that begin at one review
+CANDIDATES = 16
 
 
 def review(state: State, now: float) -> None:
@@ -71,11 +72,22 @@ def _begin(state: State, rows: Array, now: float) -> None:
 
 def _grant(state: State, job: int, worker: int, now: float) -> None:
     """Of a rollout that is known to work. If there is none, or for a slow worker, of any."""
-    if (rollout := state.jobs.sound_rollout[job]) < 0 or state.workers.slowness[worker] > 1:
+    rollout, per_shard = state.jobs.sound_rollout[job], state.jobs.per_shard[job]
+    if state.workers.runs_shards[worker] and rollout % per_shard < per_shard - 1:
+        rollout = _unfailed_shard(state, job) * per_shard
+    elif rollout < 0 or state.workers.slowness[worker] > 1:
         rollout = state.random.integers(state.jobs.size[job])
-    rollout -= rollout % state.jobs.per_shard[job] * state.workers.runs_shards[worker]  # it needs no replay
+    rollout -= rollout % per_shard * state.workers.runs_shards[worker]  # it needs no replay
     grant(state, job, worker, np.array([rollout]), FIRST_TRIAL + int(state.random.integers(2**29)), now)
     state.journal.count_runs(np.array([job]))
+
+
+def _unfailed_shard(state: State, job: int) -> int:
+    """While no call is known to have come to its end. Any shard will do, if it seems that all have failed."""
+    draws, per_shard = state.draws, state.jobs.per_shard[job]
+    failed = draws.rollout[(draws.job == job) & (draws.has_failed | (draws.deaths > 0))] // per_shard
+    shards = state.random.integers(state.jobs.size[job] // per_shard, size=CANDIDATES)
+    return int(shards[np.isin(shards, failed).argmin()])
 
 
 def grant(state: State, job: int, worker: int, rollouts: Array, draw: int, now: float) -> None:

@@ -115,6 +115,9 @@ class Hello(msgspec.Struct, frozen=True, gc=False):
     held: bytes = b""  # as HELD
     jobs: dict[int, str] = {}  # the id of each job in `held`, by token
     affinity: Affinity | None = None  # that of its latest grant which had one
+    # By seat, if a generator has scored the rollout before it and has not begun it: for how many seconds, and
+    # the longest such wait that has ended well
+    waits: dict[int, tuple[float, float]] = {}
 
 
 # An answer is an ANSWER, its ORDERs, their shards' names, its briefs, and its refusal in UTF-8.

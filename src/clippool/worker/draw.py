@@ -50,3 +50,7 @@ class Draw:
     @property
     def label(self) -> str:
         return label_of(self.brief, self.grant.rollout)
+
+    def wait_of(self, member: "Draw", now: float) -> tuple[float, float] | None:
+        """Of a call: as in `Hello.waits`."""
+        return None

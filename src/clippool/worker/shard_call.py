@@ -28,6 +28,7 @@ class Habit:
     runs_together: bool
     is_proven: bool = False  # it has given a score in step, so what comes before its first seed is set-up
     has_run_together: bool = False
+    longest_wait_s: float = 0.0  # between a score and the next seed
 
     @property
     def form(self) -> Form:
@@ -44,7 +45,7 @@ class ShardCall(Draw):
         self._limit_s, self._metrics = head.grant.timeout_s, len(head.brief.metrics) or 1
         self.shard, self.tail = head.grant.rollout // self._blocks.rows, head
         self.members: dict[int, Draw] = {}  # by row: those that have not ended, in order
-        self.joined_at = 0.0
+        self.joined_at = self._unblocked_at = 0.0
         self.waits = 0  # answers since then that have left it with no member, counting one a second
         self._called_at: float | None = None
         self._together_at: float | None = None
@@ -67,7 +68,19 @@ class ShardCall(Draw):
             return self._blocks.rollouts
         return self._blocks.of(self.tail.grant.rollout % self._blocks.rows).stop
 
+    def wait_of(self, member: Draw, now: float) -> tuple[float, float] | None:
+        is_next = self._first and member is self.members.get(self._blocks.row_of(self._first))
+        if not is_next or member.started_at is not None:
+            return None
+        return max(now - self._waits_since, 0), self._habit.longest_wait_s
+
+    @property
+    def _waits_since(self) -> float:
+        return max(self.started_at or 0, self._unblocked_at)
+
     def join(self, member: Draw, now: float) -> None:
+        if not self.members:
+            self._unblocked_at = now
         self.members[row := member.grant.rollout % self._blocks.rows] = self.tail = member
         member.call, self.joined_at, self.waits = self, now, 0
         if self.end and self.end.kind is _SCORED and not self._is_loading:
@@ -80,6 +93,8 @@ class ShardCall(Draw):
 
     def hear(self, event: Stepped | Gave) -> None:
         position, step = self._first + len(self._scores), event.step if type(event) is Stepped else None
+        if step is Step.BEGAN and position:
+            self._habit.longest_wait_s = max(self._habit.longest_wait_s, event.at - self._waits_since)
         self.started_at, self.grant.timeout_s = event.at, self._limit_s * self._blocks.rollouts
         if member := self._unsure:
             member.started_at, member.along, member.start_told_in, self._unsure = None, 0, 0, None

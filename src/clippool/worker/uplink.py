@@ -178,20 +178,21 @@ class Uplink:
         slots: int,
         last: bool,
     ) -> bytes:
-        hello = self._hello() if self.leader and not self._sent else b""
+        hello = self._hello(clock_s) if self.leader and not self._sent else b""
         sizes = len(events), len(scores), len(text), len(hello)
         leaving = Leaving.NOW if last else Leaving.SOON if self.is_draining else Leaving.NO
         head = FRAME.struct.pack(self.leader, clock_s, self.session, self._sent, *sizes, slots, leaving)
         self._sent += 1
         return b"".join([head, *events, struct.pack(f"<{len(scores)}d", *scores), text, hello])
 
-    def _hello(self) -> bytes:
+    def _hello(self, now: float) -> bytes:
         draws = self.seats.values()
         held = (
             HELD.struct.pack(d.grant.job, d.grant.rollout, d.grant.draw, d.session, d.seat) for d in draws
         )
         jobs = {draw.grant.job: draw.brief.id for draw in draws}
-        return msgspec.msgpack.encode(Hello(self.info, b"".join(held), jobs))
+        waits = {one.seat: wait for one in draws if one.call and (wait := one.call.wait_of(one, now))}
+        return msgspec.msgpack.encode(Hello(self.info, b"".join(held), jobs, waits=waits))
 
     def _next_beat(self, now: float) -> float:
         beats = math.floor((now - self._phase_s) / self._beat_s + 1e-6) + 1
