@@ -11,7 +11,6 @@ from clippool.server import jobs
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response
 from tests.known_issues.test_bounds import known
-from tests.reducer.staging import links_of
 from tests.reducer.test_ended_rows import rerun, whole_report
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
@@ -62,20 +61,3 @@ async def test_a_from_job_has_the_old_whole_report_that_its_cancelled_job_would_
     await after.send(pairs([0, 2]), worker="sound")
     await asyncio.sleep(3)
     assert (await after.read()).status == "final"
-
-
-@known("a listing merges the rows of a quorum, and writes none back")
-@scenario
-async def test_a_rollout_that_an_open_job_has_listed_is_still_there_after_a_cancel(world):
-    team = await Team(world).submit()
-    team.via, links = "n0/0", links_of(world, "n0")
-    world.cuts.update(links)
-    sending = asyncio.ensure_future(team.send([(0, 0)]))
-    await asyncio.sleep(0.05)
-    sending.cancel()
-    world.cuts.clear()
-    listed = await team.rollouts()
-    world.cuts.update(links)
-    team.via = "n1/0"
-    await team.call("cancel")
-    assert listed.keys() <= (await team.rollouts()).keys()

@@ -455,6 +455,7 @@ class Reconcile(Message, tag=22):
     """The replicas of these jobs disagree, so each should pull from the others."""
 
     keys: list[int]
+    with_rows: bool = False  # else only the decisions that it has missed
 
 
 class Pull(Message, tag=23):

@@ -132,7 +132,7 @@ class Driver:
             Pull: hear(gaps.on_pull),
             Copy: hear(self._on_copy),
             Coming: hear(lambda _, message, now: replica.on_coming(message, now)),
-            Reconcile: hear(lambda _, message, __: out.wanted.update(message.keys)),
+            Reconcile: hear(gaps.on_reconcile),
         }
         for kind, step in steps.items():
             self._peers.handle(

@@ -1,23 +1,27 @@
 """Reads an open job from a quorum. Its reports come a slice at a time, so other jobs are not held up."""
 
+from collections.abc import Hashable
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.draws import Draws
+from clippool.model import limits
+from clippool.model.draws import Draws, Stage
 from clippool.model.note import Note
 from clippool.model.provenance import Source
+from clippool.model.rollouts import Layout
 from clippool.protocol.job.notes import add_up
 from clippool.protocol.messages import Detail, JobState, ReadJob
-from clippool.protocol.reports.draws.sent import merged_draws
+from clippool.protocol.reports.draws.sent import merged_draws, only
 from clippool.protocol.reports.reruns import Failed, failed_before
 from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.tables import merged
 from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
 from clippool.reducer.handover import contents_of, room_for
 from clippool.reducer.quorum import Quorum
+from clippool.reducer.saved import ask_saved, step_of
 
 
 async def look(
@@ -30,7 +34,9 @@ async def look(
 
     async def ask(detail: Detail, start: int) -> Closed | list[JobState]:
         request = partial(ReadJob, key=key, detail=detail, shard=shard, start=start, draw_sums=draw_sums)
-        return await quorum.ask(key, request, _step_of)
+        if detail in ("progress", "reports"):
+            return await ask_saved(quorum, key, request, _cells_in if shard is None else _rows_in)
+        return await quorum.ask(key, request, step_of)
 
     while True:
         first = await ask(detail, 0)
@@ -74,21 +80,32 @@ async def look(
 async def look_at_rollouts(
     quorum: Quorum, key: int, first: int, end: int, *, may_cut: bool = False
 ) -> tuple[Closed | list[JobState], int]:
-    """With the rows that bear on the rollouts with these numbers, which must be few. Also gives their end.
+    """With the rows that bear on the rollouts with these numbers. Also gives their end.
 
-    Bulky ones take several answers from each replica. One that `may_cut` stops after the first.
+    Many or bulky ones take several answers from each replica. One that `may_cut` stops after the first.
     """
     states, start = list[JobState](), first
     while True:
-        request = partial(ReadJob, key=key, detail="reports", start=0, rollouts=(start, end))
-        if isinstance(page := await quorum.ask(key, request, _step_of), Closed):
+        page, cut = await _saved_page(quorum, key, start, min(end, start + limits.MAX_PAGE_ROLLOUTS))
+        if isinstance(page, Closed):
             return page, end
         if states and page[0].step != states[0].step:  # after a redo, it starts again
             states, start = [], first
             continue
         states += page
-        if (start := min(one.next or end for one in page)) == end or may_cut:
+        if (start := cut) == end or may_cut:
             return states, start
+
+
+async def _saved_page(quorum: Quorum, key: int, start: int, end: int) -> tuple[Closed | list[JobState], int]:
+    """And its end. Answers can be compared only if all are cut at one place."""
+    request = partial(ReadJob, key=key, detail="reports", start=0, rollouts=(start, end))
+    if isinstance(page := await quorum.ask(key, request, step_of), Closed):
+        return page, end
+    end = min(one.next or end for one in page)
+    request = partial(ReadJob, key=key, detail="reports", rollouts=(start, end))
+    is_even = len({one.next for one in page}) == 1
+    return await ask_saved(quorum, key, request, _rows_in, page if is_even else None), end
 
 
 def _times_held(states: list[JobState]) -> NDArray[np.uint8]:
@@ -110,10 +127,6 @@ def _is_disputed(page: list[JobState], first: list[JobState]) -> bool:
     return bool(((short_on < held_on) & (shards < end)).any())
 
 
-def _step_of(state: JobState) -> int:
-    return state.step
-
-
 def _merged_before(
     page: list[JobState], end: int, seen: NDArray[np.bool_], redos: list[RedoDecision]
 ) -> Reports:
@@ -133,3 +146,24 @@ def failed_in(entry: Entry, states: list[JobState]) -> Failed:
 
 def reports_in(states: list[JobState]) -> Reports:
     return merged([one.reports for one in states if one.reports], states[0].redos) or Reports()
+
+
+def saved_only(layout: Layout, states: list[JobState], reports: Reports) -> Reports:
+    """Without the scores that came while a large job was read, and that a quorum may lack."""
+    if not reports.draws.rows:
+        return reports
+    rows, seen = reports.draws.array, padded(_times_held(states), layout.losses_from)[layout.shards :]
+    is_kept = (rows["stage"] != int(Stage.SCORED)) | (seen.take(rows["rollout"]) > 0)
+    return replace(reports, draws=only(reports.draws, is_kept))
+
+
+def _cells_in(states: list[JobState]) -> Hashable:
+    """Which shards and rollouts have come."""
+    seen = np.zeros(max(len(one.seen) for one in states), np.uint8)
+    for one in states:
+        seen[: len(one.seen)] |= np.frombuffer(one.seen, np.uint8)
+    return seen.tobytes().rstrip(b"\0")
+
+
+def _rows_in(states: list[JobState]) -> Hashable:
+    return reports_in(states).columns

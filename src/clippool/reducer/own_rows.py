@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.draws import Draws
+from clippool.model.rollouts import Layout
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import JobState
@@ -15,7 +16,7 @@ from clippool.protocol.reports.draws.sent import merged_draws
 from clippool.protocol.reports.tables import with_draws
 from clippool.protocol.reports.values import Closed, Reports
 from clippool.reducer.fillings import REST_S
-from clippool.reducer.looking import look, reports_in
+from clippool.reducer.looking import look, reports_in, saved_only
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
 
@@ -24,11 +25,15 @@ SLICES_AT_ONCE = 16  # with their `uri`s, which are not copied
 Read = Closed | tuple[list[JobState], Reports]
 
 
-async def read_for_figures(replica: Replica, quorum: Quorum, ports: Ports, key: int) -> Read:
-    """A quorum's states, and at least the reports that they had. Draws may lack their `uri`s.
+async def read_for_figures(replica: Replica, quorum: Quorum, ports: Ports, key: int, layout: Layout) -> Read:
+    """A quorum's states, and the reports that they had. Draws may lack their `uri`s."""
+    if isinstance(read := await _read(replica, quorum, ports, key), Closed):
+        return read
+    return read[0], await ports.offload(partial(saved_only, layout, *read))
 
-    A table loses no row until its next step. So it still has all that the others left out for its sums.
-    """
+
+async def _read(replica: Replica, quorum: Quorum, ports: Ports, key: int) -> Read:
+    """A table loses no row until its next step. So it still has all that the others left out for its sums."""
     job = replica.state.jobs.get(key)
     if job and job.entry and job.table.draws.count and replica.votes_on(key, replica.map.version):
         step = job.step

@@ -61,10 +61,19 @@ class Quorum:
         return Unavailable(f"fewer than {self.placement(key).quorum} of the job's replicas can answer now")
 
     async def ask(
-        self, key: int, request: Callable[[int], Message], alike: Callable[[Any], Hashable] = type
+        self,
+        key: int,
+        request: Callable[[int], Message],
+        alike: Callable[[Any], Hashable] = type,
+        *,
+        by_rows: bool = False,
     ) -> Closed | list[Any]:
-        """`request` makes the message for a version of the map. Answers agree if `alike` gives the same."""
+        """`request` makes the message for a version of the map. Answers agree if `alike` gives the same.
+
+        If that goes `by_rows`, replicas that keep differing are told to copy each other's.
+        """
         call, agreeing = Call(self, key, request), dict[Hashable, list[Any]]()
+        call.reconcile.with_rows = by_rows
         while True:
             answer = await call.answer()
             if isinstance(answer, Decide) and isinstance(answer.value, Closed):
@@ -142,6 +151,7 @@ class Call:
         self._started_at, self.tries = self._now(), 0
         self._is_patient, self._lag_s = is_patient, 0.0
         self.may_have_acted = False  # a replica that never answered may have acted on the request
+        self.reconcile = Reconcile([key])
         self._try()
 
     def _try(self) -> None:
@@ -225,6 +235,6 @@ class Call:
         self.may_have_acted |= bool(self.poll.awaited)
         if self.tries >= RECONCILE_FROM_TRY and not self._in_turn:
             for reducer in self.placement.reducers:
-                self._peers.tell(reducer, Reconcile([self._key]))
+                self._peers.tell(reducer, self.reconcile)
         await asyncio.sleep(backoff_s(self.tries))
         self._try()

@@ -231,10 +231,7 @@ class Rollouts:
         key, end = key_of(job_id), planned if end is None else min(end, planned)
         if isinstance(found, Entry):
             end = min(end, first + limits.MAX_PAGE_ROLLOUTS) if may_cut else end
-            is_part = end - first <= limits.MAX_PAGE_ROLLOUTS and not why_no_single_rollouts(
-                found.spec, format_of(found)
-            )
-            if is_part:
+            if not why_no_single_rollouts(found.spec, format_of(found)):
                 states, end = await look_at_rollouts(self._quorum, key, first, end, may_cut=may_cut)
             else:
                 states = await self._jobs.look(key, "reports")

@@ -115,9 +115,8 @@ class JobReader:
 
     async def _peek_here(self, job_id: str) -> Peek:
         spec = (found := await self._jobs.find(job_id)).spec
-        if isinstance(read := await self._read_for_figures(key_of(job_id)), Closed) or isinstance(
-            found, Closed
-        ):
+        read = await self._read_for_figures(key_of(job_id), Layout.of(spec))
+        if isinstance(read, Closed) or isinstance(found, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         answer, reports = read
         age_s = max(one.age_s for one in answer)

@@ -20,7 +20,7 @@ from clippool.protocol.reports.redone import paint
 from clippool.protocol.reports.reruns import Failed
 from clippool.protocol.reports.singles import are_complete, seen_in
 from clippool.protocol.reports.sources import for_pooling
-from clippool.reducer.looking import reports_in
+from clippool.reducer.looking import reports_in, saved_only
 from clippool.stopping import Advice, Rule, Scores, waiting
 
 _PLACES = 2**20  # over `MAX_SHARDS`
@@ -139,7 +139,8 @@ def _advise(
 
     A look's last few are not waited for if they are overdue, or if the caller is past that look already.
     """
-    spec, reports = rule.spec, folded(rule.spec, reports_in(states), only_complete=True)
+    spec = rule.spec
+    reports = folded(spec, saved_only(Layout.of(spec), states, reports_in(states)), only_complete=True)
     age_s = max(one.age_s for one in states)
     for size in reversed([size for size in rule.looks if size < start] + [start] * delays.is_overdue):
         if waiting.are_few(len(stragglers := awaited[awaited < size]), size):

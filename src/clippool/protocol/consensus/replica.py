@@ -347,6 +347,8 @@ class Replica:
                 return Nothing()  # it may be decided already
             if not job or not job.entry:
                 return JobState(0)
+            if look.detail in ("progress", "reports") and job.has_changed_since_seal:
+                return Nothing()
             table = job.table
             entry = job.entry if look.detail == "entry" else None
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them

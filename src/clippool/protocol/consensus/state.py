@@ -214,6 +214,8 @@ class State:
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
         if not job.entry and not job.is_sealed:
             job.first_vote_in = prepare.version
+        elif not job.is_sealed:
+            job.sealed_edit = job.table.edit
         if granted := job.register.promise(prepare.ballot):
             job.register.submitted, job.register_changed_at = job.register.submitted or prepare.submitted, now
         if granted and job.entry:

@@ -73,6 +73,7 @@ class JobReplica:
         self.stopped_at: float | None = None  # a restarted replica's clock for it stands until it can vote
         self.register = Register()
         self.register_changed_at = now
+        self.sealed_edit = -1  # its table's, at its first promise of this step
         self.offered: Proposal | None = None  # for a new job: what this replica proposes, and votes for last
         self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
@@ -86,6 +87,11 @@ class JobReplica:
     @property
     def is_sealed(self) -> bool:
         return not self.register.is_empty
+
+    @property
+    def has_changed_since_seal(self) -> bool:
+        """Then it may hold rows that its promise lacked, and that the result leaves out."""
+        return self.is_sealed and self.table.edit != self.sealed_edit
 
     @property
     def takes_reports(self) -> bool:

@@ -1,6 +1,7 @@
 """Anti-entropy: replicas compare fingerprints of open jobs, and pull the reports that differ.
 
-Safety does not depend on this. It lets a replica that missed a frame see that its job is complete.
+Safety does not depend on this. It lets a replica that missed a frame see that its job is complete, and
+answer a reader that has seen the frame elsewhere.
 """
 
 import heapq
@@ -87,6 +88,13 @@ class Gaps:
         except Unreadable:
             return True
         return bool(closed)
+
+    def on_reconcile(self, _sender: str, message: Reconcile, now: float) -> None:
+        for key in message.keys:
+            if message.with_rows and (job := self._state.jobs.get(key)) and job.entry and not job.is_sealed:
+                self._pull({key: self._replica.siblings(key)}, now, with_rows=True)
+            else:
+                self._out.wanted.add(key)
 
     def pull_wanted(self, now: float) -> None:
         jobs = self._state.jobs
