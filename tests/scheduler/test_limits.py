@@ -1,5 +1,6 @@
 """`max_running`, named limits and their loans, and the window that `RetryLater` narrows."""
 
+import math
 from collections import Counter
 from random import Random
 from types import SimpleNamespace
@@ -20,6 +21,7 @@ class Limited(Script):
 
     def __init__(self, slots, run_of, sizes, **options):
         self.sizes, self.keepers, self.demands, self.moved_at = sizes, {}, [], 0
+        self.rates = {}
         super().__init__(slots, run_of, **options)
 
     def new_leader(self, *arguments):
@@ -33,7 +35,8 @@ class Limited(Script):
     def _ask(self, _keeper, frame):
         self.demands.append(demand := relayed.decode(frame))
         keeper = self.keepers.setdefault(demand.limit, Keeper(self.moved_at + GATHER_S))
-        self.borrower.hear(keeper.answer(demand, self.sizes.get(demand.limit, 0), self.now), self.now)
+        size, per_s = self.sizes.get(demand.limit, 0), self.rates.get(demand.limit, math.inf)
+        self.borrower.hear(keeper.answer(demand, size, self.now, per_s), self.now)
 
     def step(self):
         super().step()

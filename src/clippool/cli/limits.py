@@ -21,7 +21,7 @@ def register(app: typer.Typer) -> None:
 
 
 def limits(context: typer.Context, as_json: AsJson = False) -> None:
-    """List, set or remove the limits on how many rollouts run at once."""
+    """List, set or remove the limits on how many rollouts run at once, or start in a second."""
     if not context.invoked_subcommand:
         list_limits(as_json)
 
@@ -29,22 +29,32 @@ def limits(context: typer.Context, as_json: AsJson = False) -> None:
 def list_limits(as_json: AsJson = False) -> None:
     """List the limits."""
     with clippool.Client() as client:
-        sizes = client.limits()
+        sizes, rates = client.limits(), client.rates()
     if as_json:
-        print_json({"limits": sizes})
+        print_json({"limits": sizes} | ({"per_s": rates} if rates else {}))
     elif sizes:
-        print_table(("limit", "max running"), list(sizes.items()))
+        rows = [
+            (name, "any" if size is None else size, f"{rates[name]:g}" if name in rates else "any")
+            for name, size in sizes.items()
+        ]
+        print_table(("limit", "max running", "starts a second"), rows)
     else:
         say("No limit is set. Set one with `clippool limits set NAME N`.")
 
 
 def set_limit(
-    name: LimitName, max_running: Annotated[int, typer.Argument(metavar="N", help="0 pauses those jobs.")]
+    name: LimitName,
+    max_running: Annotated[int | None, typer.Argument(metavar="[N]", help="0 pauses those jobs.")] = None,
+    per_s: Annotated[
+        float | None, typer.Option(metavar="RATE", help="Start at most so many rollouts a second.")
+    ] = None,
 ) -> None:
-    """Let all jobs that name this limit run at most N rollouts at once, between them."""
+    """Let all jobs that name this limit run at most N rollouts at once, or start at most RATE a second."""
     with clippool.Client() as client:
-        client.set_limit(name, max_running)
-    say(f"{name} is set to {max_running:,}")
+        client.set_limit(name, max_running, per_s=per_s)
+    caps = [f"{max_running:,}"] if max_running is not None else []
+    caps += [f"{per_s:g} starts a second"] if per_s else []
+    say(f"{name} is set to {', and '.join(caps)}")
 
 
 def remove(name: LimitName) -> None:

@@ -7,8 +7,9 @@ from random import Random
 from clippool.dispatch import relayed
 from clippool.dispatch.loans import GATHER_S, LOAN_S, UNLIMITED, Allowance, Demand, Keeper, Loan
 from clippool.dispatch.port import SchedulingPort
+from clippool.model.named_limits import Limit
 from clippool.reducer import contained
-from clippool.scheduler.limits import Use
+from clippool.scheduler.limits import Lent, Use
 from clippool.scheduler.scheduler import Scheduler
 
 ASK_EVERY_S, READ_EVERY_S = 0.09, 0.5
@@ -39,9 +40,9 @@ class Borrower:
             route = self._routes.setdefault(name, _Route(Loan(), keeper, places.moved_at, now))
             if keeper != route.keeper:
                 route.keeper, route.since = keeper, now
-            running, wanted = uses.get(name, Use(0, 0))
+            running, wanted, starts = uses.get(name, Use(0, 0))
             demand = route.loan.demand(name, self._task, self._scheduler.leader_id, running, wanted, now)
-            demand.routed_s = now - route.since
+            demand.routed_s, demand.starts = now - route.since, starts
             if keeper:
                 self._port.send(keeper, relayed.encode(demand))
             if name in uses:
@@ -51,8 +52,12 @@ class Borrower:
 
     def hear(self, allowance: Allowance, now: float) -> None:
         if allowance.leader == self._scheduler.leader_id and (route := self._routes.get(allowance.limit)):
-            route.loan.hear(allowance)
-            self._scheduler.allow(allowance.limit, route.loan.allowed, route.loan.lapses_at, now)
+            lapsed_at = (loan := route.loan).lapses_at
+            loan.hear(allowance)
+            if loan.number == allowance.number:
+                permits = allowance.permits * (loan.lapses_at > lapsed_at)  # a copy brings none
+                lent = Lent(loan.allowed, loan.lapses_at, allowance.per_s, permits)
+                self._scheduler.allow(allowance.limit, lent, now)
 
 
 class Keepers:
@@ -61,7 +66,7 @@ class Keepers:
     def __init__(self, port: SchedulingPort, random: Random) -> None:
         self._port, self._random = port, random
         self._keepers: dict[str, Keeper] = {}
-        self._sizes: dict[str, int | None] | None = None
+        self._sizes: dict[str, Limit | None] | None = None
         self._read_at = self._failed_at = -math.inf
 
     def hear(self, sender: str, demand: Demand) -> None:
@@ -85,12 +90,15 @@ class Keepers:
             keeper = self._keepers[name] = Keeper(
                 max(port.places.moved_at, self._failed_at) + GATHER_S, self._random.getrandbits(62)
             )
-        size = None
-        if (
-            self._sizes is not None
-        ):  # one that was never set lets nothing run, since its name is likely a typo
-            size = UNLIMITED if (size := self._sizes.get(name, 0)) is None else size
-        port.send(sender, relayed.encode(keeper.answer(demand, size, now)))
+        if self._sizes is None:
+            answer = keeper.answer(demand, None, now)
+        # One that was never set lets nothing run, since its name is likely a typo.
+        elif limit := self._sizes.get(name, Limit(name, 0)):
+            size = UNLIMITED if limit.max_running is None else limit.max_running
+            answer = keeper.answer(demand, size, now, limit.per_s or math.inf)
+        else:
+            answer = keeper.answer(demand, UNLIMITED, now, None)
+        port.send(sender, relayed.encode(answer))
 
     async def _read(self) -> None:
         try:

@@ -14,6 +14,7 @@ from clippool.ledger.limits import read_limits
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Unavailable
+from clippool.model.named_limits import Limit
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import RunningRollout
 from clippool.protocol.messages import Letters
@@ -126,8 +127,8 @@ class SchedulingPort:
             found |= zip(some, await asyncio.gather(*map(jobs_of, some)), strict=True)
         return found
 
-    async def limits(self, *, is_fresh: bool) -> dict[str, int | None]:
-        """The size of each named limit, or None if it has been removed."""
+    async def limits(self, *, is_fresh: bool) -> dict[str, Limit | None]:
+        """Each named limit, or None if it has been removed."""
         return await read_limits(self._reducer.ports.store, is_fresh=is_fresh)
 
     async def stored(self, prefix: str) -> dict[str, bytes]:

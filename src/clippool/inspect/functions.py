@@ -27,7 +27,7 @@ from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
 from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.inspect.turns import Turns, one_of
-from clippool.model.errors import Invalid, RetryLater
+from clippool.model.errors import Invalid, NotReady
 from clippool.model.limits import MAX_REST_S
 from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
 from clippool.model.scores import Score
@@ -211,7 +211,7 @@ class _Rollouts(_Suite):
         stages = of_caller() if stages is UNHEARD else stages
         if (other := _Rollouts._current) and other is not self and other._is_busy:
             other._wait_for_load(one)
-            raise RetryLater(BUSY_RETRY_S)
+            raise NotReady(BUSY_RETRY_S)
         _Rollouts._current = self
         with setting_up():
             if error := self._errors.pop(one.job, None):
@@ -223,7 +223,7 @@ class _Rollouts(_Suite):
                 self._patience.note_start(one.job, time.monotonic())
                 self._unload_unused()
                 self._preparing = asyncio.create_task(self._prepare_for(one))
-            raise RetryLater(PREPARING_RETRY_S)
+            raise NotReady(PREPARING_RETRY_S)
         self._running[key := _model_key(one.params)] += 1
         try:
             return await self._run(one, stages)

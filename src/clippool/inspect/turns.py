@@ -15,7 +15,7 @@ from inspect_ai.model import Model
 from inspect_ai.model._model import model_concurrency_key
 from inspect_ai.util._concurrency import DynamicSampleLimiter, adaptive_controllers
 
-from clippool.model.errors import RetryLater
+from clippool.model.errors import NotReady
 
 RETRY_S = 1
 WAITS_S = 5  # a job that was handed back asks again within this time
@@ -29,7 +29,7 @@ async def one_of(places: asyncio.Semaphore) -> AsyncIterator[None]:
         async with asyncio.timeout(QUEUE_S):
             await places.acquire()
     except TimeoutError:
-        raise RetryLater(RETRY_S) from None
+        raise NotReady(RETRY_S) from None
     try:
         yield
     finally:
@@ -66,7 +66,7 @@ class Turns:
         is_full = sum(one._running for one in sharing) >= min(one._limit for one in rivals)
         if is_full or self._running > min(one._running for one in rivals):
             self._waits_until = now + WAITS_S
-            raise RetryLater(RETRY_S)
+            raise NotReady(RETRY_S)
         self._running, self._waits_until = self._running + 1, -math.inf
         try:
             yield

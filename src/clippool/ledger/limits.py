@@ -3,6 +3,7 @@
 import msgspec
 
 from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
+from clippool.model.named_limits import Limit
 from clippool.model.presence import Presence
 
 LIMITS = b"scheduling/limits/"  # followed by the limit's name
@@ -10,9 +11,13 @@ KEPT_NONCES = 16
 
 
 class _Record(msgspec.Struct, frozen=True):
-    max_running: int | None = None  # None once it is removed
+    max_running: int | None = None  # like `per_s`, it is None once the limit is removed
     at_ms: int = 0
     nonces: list[str] = []  # of the latest changes, so that a try that was held up cannot undo a later one
+    per_s: float | None = None
+
+    def limit(self, name: str) -> Limit | None:
+        return None if self.max_running is self.per_s is None else Limit(name, self.max_running, self.per_s)
 
 
 _decode = msgspec.json.Decoder(_Record).decode
@@ -27,21 +32,27 @@ async def _replace(store: Store, key: bytes, stored: Stored | None, record: _Rec
     return (await store.commit(Txn(guards, {key: msgspec.json.encode(record)})))[0]
 
 
-async def read_limits(store: Store, *, is_fresh: bool = True) -> dict[str, int | None]:
+async def read_limits(store: Store, *, is_fresh: bool = True) -> dict[str, Limit | None]:
     """Each limit that has ever been set, with None if it has been removed."""
     if is_fresh:
         await store.read([])  # no scan is older than this
     found = await store.scan(LIMITS, LIMITS + PAST_ALL)
-    return {one.key[len(LIMITS) :].decode(): _unpack(one).max_running for one in found}
+    return {(name := one.key[len(LIMITS) :].decode()): _unpack(one).limit(name) for one in found}
 
 
 async def change_limit(
-    store: Store, name: str, max_running: int | None, at_ms: int, nonce: str, presence: Presence
+    store: Store,
+    name: str,
+    max_running: int | None,
+    at_ms: int,
+    nonce: str,
+    presence: Presence,
+    per_s: float | None = None,
 ) -> None:
     (stored,) = await store.read([key := LIMITS + name.encode()])
     while nonce not in (old := _unpack(stored)).nonces:
         await presence.confirm()
-        record = _Record(max_running, max(at_ms, old.at_ms + 1), [*old.nonces, nonce][-KEPT_NONCES:])
+        record = _Record(max_running, max(at_ms, old.at_ms + 1), [*old.nonces, nonce][-KEPT_NONCES:], per_s)
         stored = await _replace(store, key, stored, record)
 
 

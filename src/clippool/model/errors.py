@@ -91,6 +91,10 @@ class RetryLater(Exception):
         self.seconds = float(seconds)
 
 
+class NotReady(RetryLater):
+    """It is this worker that cannot run it yet, so no named limit slows down."""
+
+
 BY_CODE: dict[str, type[ClippoolError]] = {
     kind.code: kind
     for kind in (

@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_DEADLINE_S
-from clippool.scheduler import pace
+from clippool.scheduler import limits, pace
 from clippool.scheduler.columns import Array, are_first, cut_objects, where
 from clippool.scheduler.frames import Frames
 from clippool.scheduler.state import State
@@ -99,6 +99,8 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     draws.uri_bytes[rows], draws.is_along[rows] = events["uri_bytes"], frames.is_along.take(at)
     draws.scores[rows] = cut_objects(frames.data, frames.scores_at.take(at), frames.score_bytes.take(at))
     draws.text[rows] = cut_objects(frames.data, frames.text_at.take(at), frames.text_bytes.take(at))
+    if state.limits.count:
+        limits.hear(state, np.concatenate([begun, rows[brief[kind[brief] != DENIED]]]), rows)
     state.vacate(rows)
     draws.ended.add(rows)
     has_run = (kind != DENIED) & ~frames.is_along.take(at)

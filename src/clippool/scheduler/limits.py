@@ -2,21 +2,39 @@
 
 A job has its `max_running`, and a window that `retries` narrows. A *named limit* caps all jobs that name it,
 of any task. So a scheduler has only an *allowance* of it, which lapses. `dispatch.loans` gets those.
+
+A named limit may have a rate too, and each grant then takes a *permit*. A grant that waits on its worker
+keeps the place of its permit, so that only a few can start together when slots come free.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
 from clippool.model.changes import Loaded
+from clippool.model.named_limits import BURST_S
+from clippool.scheduler import pace
 from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.shares import Shares
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import NO_LIMIT, UNREAD
+from clippool.scheduler.tables import NO_LIMIT, OPEN, UNREAD
+from clippool.wire.fleet import Happened
 
 # Tables do not show trials, nor stopped draws that still clean up. A new leader hears of those from workers.
 COUNTING_S = 3.0
 FULL_S = 1.0  # a limit that jobs wait for has room whenever a draw ends, so it passes for full this long
+MAX_WAITING_S = 1.0  # the grants that wait on workers are at most the starts of so long a time
+
+
+class Starts(NamedTuple):
+    """Under one named limit, by one leader."""
+
+    wanted: int = 0  # how many permits it could use now
+    permits: int = 0
+    started: int = 0  # so far
+    refused: int = 0
+    retry_s: float = 0  # that the latest refusal asked for
 
 
 class Use(NamedTuple):
@@ -24,6 +42,16 @@ class Use(NamedTuple):
 
     running: int | None  # or None while that is not known
     wanted: int
+    starts: Starts = Starts()
+
+
+class Lent(NamedTuple):
+    """Until then, a leader may grant draws while fewer than `allowed` run."""
+
+    allowed: int
+    until: float
+    per_s: float = math.inf
+    permits: int = 0  # further ones
 
 
 def describe(state: State, job: int, loaded: Loaded) -> None:
@@ -51,7 +79,9 @@ def _running(state: State) -> Array:
 
 
 def _free(state: State) -> Array:
-    free = np.maximum(state.limits.allowed - _running(state), 0)
+    limits = state.limits
+    permits = np.where(limits.per_s < math.inf, limits.permits, NO_LIMIT)
+    free = np.maximum(np.minimum(limits.allowed - _running(state), permits), 0)
     free[0] = NO_LIMIT
     return free
 
@@ -73,7 +103,33 @@ def review(state: State, now: float) -> None:
     """Call it before anything is granted."""
     limits = state.limits
     limits.allowed[limits.lapses_at < now] = 0
+    limits.permits[limits.per_s == math.inf] = 0
+    if len(paced := where(limits.per_s < math.inf)):
+        lead_s = pace.lead_s(state)
+        most = np.ceil(limits.per_s[paced] * min(max(lead_s, BURST_S), MAX_WAITING_S))
+        limits.room[paced] = room = np.maximum(most - _waiting(state, now - lead_s)[paced], 0)
+        limits.permits[paced] = np.minimum(limits.permits[paced], room)
     limits.full_at[_free(state) == 0] = now
+
+
+def _waiting(state: State, late_at: float) -> Array:
+    """By limit: the grants that have not been heard to start, and have no slot or were made before then."""
+    draws, workers = state.draws, state.workers
+    rows = where((draws.told == 0) & (draws.phase == OPEN) & ~draws.is_follower)
+    is_waiting = (workers.busy > workers.slots).take(draws.worker.take(rows)) | (
+        draws.at.take(rows) < late_at
+    )
+    return _by_limit(state, totals(draws.job.take(rows), is_waiting, state.jobs.capacity))
+
+
+def hear(state: State, started: Array, ended: Array) -> None:
+    """A draw that its own worker hands back has a cause, and says nothing of the service."""
+    draws, limits, named = state.draws, state.limits, state.jobs.limits
+    refused = ended.compress(draws.told.take(ended) == Happened.HANDED_BACK.value)
+    refused = refused.compress(draws.cause.take(refused) == 0)
+    np.add.at(limits.started, named[draws.job.take(started)], 1)
+    np.add.at(limits.refused, own := named[draws.job.take(refused)], 1)
+    limits.retry_s[own] = draws.retry_s.take(refused)[:, None]
 
 
 def share_out(state: State, supply: Array) -> Array:
@@ -91,18 +147,24 @@ def share_out(state: State, supply: Array) -> Array:
 def uses(state: State, supply: Array, now: float) -> dict[str, Use]:
     """`supply` is by job: what it would be granted but for its named limits."""
     limits, running, is_counted = state.limits, _running(state), now > state.began_at + COUNTING_S
-    wanted = running + np.minimum(_by_limit(state, supply), state.workers.target.sum())
+    more = np.minimum(_by_limit(state, supply), state.workers.target.sum())
+    starts = np.minimum(more, limits.room), limits.permits, limits.started, limits.refused, limits.retry_s
     return {
-        limits.name[limit]: Use(running.item(limit) if is_counted else None, wanted.item(limit))
+        limits.name[limit]: Use(
+            running.item(limit) if is_counted else None,
+            running.item(limit) + more.item(limit),
+            Starts(*(one.item(limit) for one in starts)),
+        )
         for limit in where(limits.name != "").tolist()
     }
 
 
-def allow(state: State, name: str, allowed: int, until: float) -> bool:
+def allow(state: State, name: str, lent: Lent) -> bool:
     """Returns whether that is more than it had."""
-    rows = where(state.limits.name == name)
-    is_more = bool((state.limits.allowed[rows] < allowed).any())
-    state.limits.allowed[rows], state.limits.lapses_at[rows] = allowed, until
+    rows = where((limits := state.limits).name == name)
+    is_more = bool(lent.permits or (limits.allowed[rows] < lent.allowed).any())
+    limits.permits[rows] = limits.permits[rows] * (limits.per_s[rows] < math.inf) + lent.permits
+    limits.allowed[rows], limits.lapses_at[rows], limits.per_s[rows] = lent.allowed, lent.until, lent.per_s
     return is_more
 
 
@@ -113,9 +175,10 @@ def awaited(state: State, job: int, now: float) -> str | None:
         return None
     for limit in jobs.limits[job].tolist():
         if limit and (now < limits.full_at[limit] + FULL_S or not _free(state)[limit]):
-            return (
-                f"the limit {limits.name[limit]}, which is full or has never been set: see `clippool limits`"
-            )
+            why = "is full or has never been set"
+            if limits.per_s[limit] < math.inf and limits.allowed[limit] > _running(state)[limit]:
+                why = f"starts {limits.per_s[limit]:.3g} rollouts a second just now"
+            return f"the limit {limits.name[limit]}, which {why}: see `clippool limits`"
     if jobs.max_running[job] <= jobs.busy[job]:
         return f"room under its max_running of {jobs.max_running[job]}"
     return "a service that keeps asking it to wait, by RetryLater" if jobs.window[job] < NO_LIMIT else None

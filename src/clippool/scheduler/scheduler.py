@@ -111,9 +111,8 @@ class Scheduler:
         is_known = len(demand) == state.jobs.capacity
         return limits.uses(state, (sound_workers(state) > 0) * (demand if is_known else 0), now)
 
-    def allow(self, limit: str, allowed: int, until: float, now: float) -> None:
-        """Until then, it may grant draws under that limit while fewer than so many run."""
-        if limits.allow(self._state, limit, allowed, until):
+    def allow(self, limit: str, lent: limits.Lent, now: float) -> None:
+        if limits.allow(self._state, limit, lent):
             self._turn_at = now
 
     def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:

@@ -129,6 +129,14 @@ class State:
         draws.aged.add(rows)
         self.occupy(rows, workers)
         self.journal.write(rows, Stage.GRANTED)
+        self.use_permits(rows)
+
+    def use_permits(self, rows: Array) -> None:
+        """These draws have been granted. See `limits`."""
+        if self.limits.count:
+            job = self.draws.job.take(rows)
+            rollouts = np.maximum(self.jobs.block_size.take(job), 1)[:, None]
+            np.subtract.at(self.limits.permits, self.jobs.limits[job], rollouts)
 
     def occupy(self, rows: Array, workers: Array) -> None:
         """These draws become busy, on these workers."""

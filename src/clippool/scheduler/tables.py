@@ -284,6 +284,12 @@ class LimitTable(Table):
     lapses_at = column(np.float64, -math.inf)
     full_at = column(np.float64, -math.inf)
     shares = column(object, None)  # its own `Shares`
+    per_s = column(np.float64, math.inf)
+    permits = column(np.intp)  # to start a rollout, while it has a rate. Negative if it has taken too many
+    room = column(np.intp)  # for permits, beside the grants that wait on their workers
+    started = column(np.intp)
+    refused = column(np.intp)  # of those, by `RetryLater`
+    retry_s = column(np.float64)
 
 
 class RunTable(Table):

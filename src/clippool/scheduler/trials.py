@@ -99,6 +99,7 @@ def grant(state: State, job: int, worker: int, rollouts: Array, draw: int, now: 
     draws.group[rows] = jobs.spec[job].group_index()[rollouts // jobs.per_shard[job]]
     draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
     state.occupy(rows, np.full(len(rows), worker))
+    state.use_permits(rows)
 
 
 def _are_quick(state: State, rows: Array) -> Array:

@@ -110,7 +110,10 @@ class Crew:
                 process.give(draw)
                 return True
         why = "the job's process keeps crashing, so it waits for one of its own"
-        self._end(draw, Ended(draw.grant.id, now, Happened.HANDED_BACK, trace=why, retry_s=KEPT_APART_S))
+        self._end(
+            draw,
+            Ended(draw.grant.id, now, Happened.HANDED_BACK, [], Cause.PREEMPTED, why, retry_s=KEPT_APART_S),
+        )
         return True
 
     def recall(self, draw: Draw, now: float) -> None:

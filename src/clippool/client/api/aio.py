@@ -345,13 +345,21 @@ class AsyncClient(AsyncClosesOnExit):
         """Lift a worker's ban or conviction."""
         await self._rule("workers/clear", worker=worker)
 
-    async def limits(self) -> dict[str, int]:
-        """Each named limit, with how many rollouts it lets run at once."""
+    async def limits(self) -> dict[str, int | None]:
+        """Each named limit, with how many rollouts it lets run at once, or None if it has only a rate."""
         return from_json(body_of(await self.call("GET", "/v1/limits")), Limits).limits
 
-    async def set_limit(self, name: str, max_running: int) -> None:
-        """Cap the running rollouts of all jobs that have this name in their `limits`."""
-        await self._rule("limits/set", name=name, max_running=max_running)
+    async def rates(self) -> dict[str, float]:
+        """Each named limit that has a rate, with how many rollouts it lets start in a second."""
+        return from_json(body_of(await self.call("GET", "/v1/limits")), Limits).per_s
+
+    async def set_limit(
+        self, name: str, max_running: int | None = None, *, per_s: float | None = None
+    ) -> None:
+        """For all jobs with this name in their `limits`: cap the running rollouts, the starts, or both."""
+        if isinstance(per_s, float) and not math.isfinite(per_s):  # JSON would have it as null
+            raise Invalid(f"per_s must be a number of starts a second, not {per_s}")
+        await self._rule("limits/set", name=name, max_running=max_running, per_s=per_s)
 
     async def remove_limit(self, name: str) -> None:
         """The jobs that name it go on without a cap."""

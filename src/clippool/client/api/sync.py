@@ -101,6 +101,7 @@ class Client(process.ClientInProcess, ClosesOnExit):
     ban = _on_client(AsyncClient.ban)
     clear = _on_client(AsyncClient.clear)
     limits = _on_client(AsyncClient.limits)
+    rates = _on_client(AsyncClient.rates)
     set_limit = _on_client(AsyncClient.set_limit)
     remove_limit = _on_client(AsyncClient.remove_limit)
     quotas = _on_client(AsyncClient.quotas)

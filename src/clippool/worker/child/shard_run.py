@@ -18,7 +18,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from clippool.model.errors import Invalid, RetryLater
+from clippool.model.errors import Invalid, NotReady
 from clippool.model.preparing import PREPARING_RETRY_S, Preparing, Tenure, setting_up
 from clippool.model.scores import check_not_a_frame
 from clippool.model.shard import InOrder, Shard
@@ -107,7 +107,7 @@ class ShardRun(Run):
             except Exception as error:
                 traceback.clear_frames(error.__traceback__)  # they may hold most of a model
                 _load_errors[self.job.brief.id] = error
-        raise RetryLater(PREPARING_RETRY_S)
+        raise NotReady(PREPARING_RETRY_S)
 
     def release(self) -> None:
         if self._position:

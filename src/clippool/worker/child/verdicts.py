@@ -12,7 +12,7 @@ from concurrent.futures import BrokenExecutor
 from types import FrameType
 
 from clippool.model.causes import Cause
-from clippool.model.errors import RetryLater
+from clippool.model.errors import NotReady, RetryLater
 from clippool.model.preparing import is_of_set_up
 from clippool.wire.fleet import Happened
 from clippool.wire.work import MAX_RETRY_S
@@ -38,7 +38,8 @@ def verdict_on(
     leaves = leaves_of(error)
     if not (real := [each for each in leaves if not isinstance(each, RetryLater)]):
         retry_s = min(max(each.seconds for each in leaves if isinstance(each, RetryLater)), MAX_RETRY_S)
-        return Ended(run.id, now, Happened.HANDED_BACK, retry_s=retry_s), ""
+        why = Cause.PREEMPTED if all(isinstance(each, NotReady) for each in leaves) else Cause.NONE
+        return Ended(run.id, now, Happened.HANDED_BACK, cause=why, retry_s=retry_s), ""
     causes = [cause for leaf in real for cause in _causes(leaf)]
     spoilt = next(filter(None, (_what_is_spoilt(run, cause, has_grown) for cause in causes)), "")
     is_others = (
