@@ -9,6 +9,7 @@ import pytest
 from clippool.dispatch import relayed
 from clippool.dispatch.lending import Keepers
 from clippool.dispatch.loans import GATHER_S, Demand, Keeper
+from clippool.model.named_limits import Limit
 from clippool.reducer import contained
 
 
@@ -21,7 +22,7 @@ def test_a_limit_lends_again_once_its_keepers_error_has_passed(monkeypatch, meth
         return relayed.decode(port.send.call_args.args[1]).allowed if port.send.called else None
 
     monkeypatch.delenv(contained.STOP_ON_ERROR)
-    port = Mock(limits=AsyncMock(return_value={"x": 3}), spawn=asyncio.run)
+    port = Mock(limits=AsyncMock(return_value={"x": Limit("x", 3)}), spawn=asyncio.run)
     port.places = Mock(moved_at=-100, keeper_of=lambda _: port.name)
     keepers, before = Keepers(port, Random(0)), contained.count
     assert allowed_at(0) == 3

@@ -36,7 +36,8 @@ class Limited(Script):
         self.demands.append(demand := relayed.decode(frame))
         keeper = self.keepers.setdefault(demand.limit, Keeper(self.moved_at + GATHER_S))
         size, per_s = self.sizes.get(demand.limit, 0), self.rates.get(demand.limit, math.inf)
-        self.borrower.hear(keeper.answer(demand, size, self.now, per_s), self.now)
+        self.lent = keeper.answer(demand, size, self.now, per_s)
+        self.borrower.hear(self.lent, self.now)
 
     def step(self):
         super().step()

@@ -56,7 +56,7 @@ def most_within(times, seconds):
 def test_jobs_and_their_copies_start_at_the_rate_between_them(per_s, redundancy):
     world = limited([100] * 4, about(0.5), per_s=per_s, is_checked=per_s < 100)
     for _ in range(2):
-        world.submit(int(10 * per_s) + 5, limits=("x",), redundancy=redundancy)
+        world.submit(int(15 * per_s) + 5, limits=("x",), redundancy=redundancy)
     times = start_times(world.run_to(12))
     assert most_within(times, 1) <= 1.2 * per_s + 1
     assert 0.95 * 10 * per_s - 1 <= np.count_nonzero(times > 2) <= 1.02 * 10 * per_s + 1
@@ -139,4 +139,4 @@ def test_a_limit_speeds_up_again_once_its_service_does(first_per_s):
 def test_rare_refusals_and_those_of_a_worker_that_is_not_ready_slow_no_limit(run, share):
     world = limited([32] * 2, lambda *_: run if world.random.random() < share else 0.5, per_s=100)
     world.submit(100_000, limits=("x",))
-    assert np.count_nonzero(start_times(world.run_to(12)) > 2) > 0.85 * 10 * 100
+    assert [world.run_to(until).lent.per_s for until in range(2, 12)] == [100] * 10

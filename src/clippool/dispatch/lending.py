@@ -9,7 +9,7 @@ from clippool.dispatch.loans import GATHER_S, LOAN_S, UNLIMITED, Allowance, Dema
 from clippool.dispatch.port import SchedulingPort
 from clippool.model.named_limits import Limit
 from clippool.reducer import contained
-from clippool.scheduler.limits import Lent, Use
+from clippool.scheduler.limits import Use
 from clippool.scheduler.scheduler import Scheduler
 
 ASK_EVERY_S, READ_EVERY_S = 0.09, 0.5
@@ -56,8 +56,9 @@ class Borrower:
             loan.hear(allowance)
             if loan.number == allowance.number:
                 permits = allowance.permits * (loan.lapses_at > lapsed_at)  # a copy brings none
-                lent = Lent(loan.allowed, loan.lapses_at, allowance.per_s, permits)
-                self._scheduler.allow(allowance.limit, lent, now)
+                self._scheduler.allow(
+                    allowance.limit, loan.allowed, loan.lapses_at, now, allowance.per_s, permits
+                )
 
 
 class Keepers:

@@ -45,15 +45,6 @@ class Use(NamedTuple):
     starts: Starts = Starts()
 
 
-class Lent(NamedTuple):
-    """Until then, a leader may grant draws while fewer than `allowed` run."""
-
-    allowed: int
-    until: float
-    per_s: float = math.inf
-    permits: int = 0  # further ones
-
-
 def describe(state: State, job: int, loaded: Loaded) -> None:
     jobs, limits, spec = state.jobs, state.limits, loaded.spec
     jobs.max_running[job], jobs.limits[job] = spec.max_running or NO_LIMIT, 0
@@ -148,6 +139,7 @@ def uses(state: State, supply: Array, now: float) -> dict[str, Use]:
     """`supply` is by job: what it would be granted but for its named limits."""
     limits, running, is_counted = state.limits, _running(state), now > state.began_at + COUNTING_S
     more = np.minimum(_by_limit(state, supply), state.workers.target.sum())
+    limits.full_at[(limits.per_s < math.inf) & (more > limits.permits)] = now
     starts = np.minimum(more, limits.room), limits.permits, limits.started, limits.refused, limits.retry_s
     return {
         limits.name[limit]: Use(
@@ -159,12 +151,12 @@ def uses(state: State, supply: Array, now: float) -> dict[str, Use]:
     }
 
 
-def allow(state: State, name: str, lent: Lent) -> bool:
+def allow(state: State, name: str, allowed: int, until: float, per_s: float, permits: int) -> bool:
     """Returns whether that is more than it had."""
     rows = where((limits := state.limits).name == name)
-    is_more = bool(lent.permits or (limits.allowed[rows] < lent.allowed).any())
-    limits.permits[rows] = limits.permits[rows] * (limits.per_s[rows] < math.inf) + lent.permits
-    limits.allowed[rows], limits.lapses_at[rows], limits.per_s[rows] = lent.allowed, lent.until, lent.per_s
+    is_more = bool(permits or (limits.allowed[rows] < allowed).any())
+    limits.permits[rows] = limits.permits[rows] * (limits.per_s[rows] < math.inf) + permits
+    limits.allowed[rows], limits.lapses_at[rows], limits.per_s[rows] = allowed, until, per_s
     return is_more
 
 

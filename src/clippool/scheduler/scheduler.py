@@ -111,8 +111,11 @@ class Scheduler:
         is_known = len(demand) == state.jobs.capacity
         return limits.uses(state, (sound_workers(state) > 0) * (demand if is_known else 0), now)
 
-    def allow(self, limit: str, lent: limits.Lent, now: float) -> None:
-        if limits.allow(self._state, limit, lent):
+    def allow(
+        self, limit: str, allowed: int, until: float, now: float, per_s: float = math.inf, permits: int = 0
+    ) -> None:
+        """Until then, it may grant draws while fewer than so many run. With a rate, each takes a permit."""
+        if limits.allow(self._state, limit, allowed, until, per_s, permits):
             self._turn_at = now
 
     def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
