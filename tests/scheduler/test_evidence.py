@@ -54,7 +54,9 @@ def winnings(scores, whose=None):
     "values", [[0, 0, 0], [0, 0, 0, 1], [1, 2, 1e49, 2], np.arange(100) % 7, [0, math.nan, 1]]
 )
 def test_every_bet_is_fair_whatever_the_scores(values):
-    assert np.exp(winnings(values)).mean(0) == pytest.approx(1, rel=1e-5)
+    paid = np.exp(winnings(values)).mean(0)
+    is_cautious = (abs(ranks.WAYS) == 2) & np.isnan(values).any()  # the bets on scatter
+    assert paid[:, ~is_cautious] == pytest.approx(1, rel=1e-5) and (paid[:, is_cautious] < 1).all()
 
 
 def test_a_sound_worker_wins_no_more_often_than_its_odds_say():

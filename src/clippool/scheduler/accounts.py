@@ -60,8 +60,13 @@ class Accounts(Table):
         return self.pages.index(digest)
 
     def credit(self, rows: Array, pages: Array, won: Array) -> None:
-        """Each pair of a row and a page comes once."""
-        self.evidence[rows, pages] = np.maximum(self.evidence[rows, pages] + won, 0)
+        """Each pair of a row and a page comes once.
+
+        A bet's readings begin afresh together. Else one could keep what it won while other workers lost
+        draws, until another won as this worker did.
+        """
+        sums = self.evidence[rows, pages] + won
+        self.evidence[rows, pages] = sums * (sums.min(1, keepdims=True) > 0)
         self.relevel(rows)
 
     def relevel(self, rows: Array) -> None:
