@@ -90,6 +90,7 @@ class Fleet:
         self._phase_s, self._beat_s = self._random.random(size), np.ones(size)
         self._beat_at, self._is_urgent = np.zeros(size), np.zeros(size, bool)
         self._busy, self._waiting = np.zeros(size, np.intp), np.zeros(0, np.intp)
+        self._begun = np.zeros(size, np.intp)
         self._orders, self._ids, self._numbers = [], {}, {}
         for name, kind in SEAT.items():
             setattr(self, name, np.zeros(0, kind))
@@ -218,7 +219,13 @@ class Fleet:
         self._busy += np.bincount(workers[places], minlength=self._size)
         self.state[rows], self.kind[rows], self.is_untold[rows] = RUNNING, Happened.STARTED, True
         self.began_at[rows] = now
-        self.due_at[rows] = now + self._mean_s * self._random.uniform(0.5, 1.5, len(rows))
+        lengths_s = self._mean_s * self._random.uniform(0.5, 1.5, len(rows))
+        is_first = (
+            self._begun[workers[places]] < self._slots
+        )  # these are cut short, or all would end in waves
+        lengths_s[is_first] *= self._random.random(np.count_nonzero(is_first))
+        self.due_at[rows] = now + lengths_s
+        self._begun += np.bincount(workers[places], minlength=self._size)
         self._bin[STARTS] += len(rows)
 
     def _send(self, due, now):
