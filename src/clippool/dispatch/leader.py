@@ -53,6 +53,7 @@ class Leader:
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
+        self.spent_s = 0.0  # on turns, since its reducer last asked
         self._has_news = False  # so its next turn is due already
         self._is_answering = self._is_closed = False
         self._judging = Judging(task, port, self.scheduler.judge, self._change)
@@ -122,7 +123,8 @@ class Leader:
         self._loans.ask(now)
         self.jobs.look_up_unknown()
         self._judging.after_turn(now)
-        self._pace.note(self._busy_s() - busy_s)
+        self._pace.note(cost_s := self._busy_s() - busy_s)
+        self.spent_s += cost_s
 
     def _take_inbox(self) -> Frames:
         inbox = self._inbox.popleft()

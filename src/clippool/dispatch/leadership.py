@@ -1,5 +1,6 @@
 """Which reducers may lead tasks, as this one sees it from their heartbeats."""
 
+from clippool.dispatch.pins import standing
 from clippool.dispatch.places import Places
 from clippool.reducer.process import Reducer
 
@@ -20,7 +21,9 @@ class Leadership:
         )
         self.live = [] if is_cut_off else heard
         candidates = [] if is_cut_off else self._reached_by_most(heard)
-        self.places = self.places.after(candidates, self._clock.now())
+        self.places = self.places.after(
+            candidates, standing(self._peers.heartbeats, candidates), self._clock.now()
+        )
 
     def _is_alive(self, name: str) -> bool:
         """Moving jobs adds work, so a reducer that has some is waited for, and longer if it is busy."""

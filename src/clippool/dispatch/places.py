@@ -1,6 +1,6 @@
 """Which reducer leads each task. Every reducer works that out for itself."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from clippool.model.spec import key_of
 
@@ -8,19 +8,23 @@ MAX_CACHED = 10_000
 
 
 class Places:
-    """`reducers` are those that may lead, or none while this process is cut off."""
+    """`reducers` are those that may lead, or none while this process is cut off. `pinned` is as in `pins`."""
 
-    def __init__(self, reducers: Sequence[str], moved_at: float) -> None:
-        self.reducers = reducers
+    def __init__(self, reducers: Sequence[str], moved_at: float, pinned: Mapping[str, str] = {}) -> None:
+        self.reducers, self._pinned = reducers, pinned
         self.moved_at = moved_at  # when `reducers` last changed
         self._owners: dict[str, str | None] = {}
 
-    def after(self, reducers: Sequence[str], now: float) -> "Places":
-        """The places under a new list of reducers. It is this object if that has not changed."""
-        return self if reducers == self.reducers else Places(reducers, now)
+    def after(self, reducers: Sequence[str], pinned: Mapping[str, str], now: float) -> "Places":
+        """It is this object if nothing has changed."""
+        if reducers != self.reducers:
+            return Places(reducers, now, pinned)
+        return self if pinned == self._pinned else Places(reducers, self.moved_at, pinned)
 
-    def owner_of(self, name: str) -> str | None:
-        """The reducer that a name hashes to."""
+    def owner_of(self, task: str) -> str | None:
+        return self._pinned.get(task) or self._hashed_to(task)
+
+    def _hashed_to(self, name: str) -> str | None:
         if name not in self._owners:
             if len(self._owners) > MAX_CACHED:
                 self._owners.clear()
@@ -29,4 +33,4 @@ class Places:
         return self._owners[name]
 
     def keeper_of(self, limit: str) -> str | None:
-        return self.owner_of(f"limit\0{limit}")
+        return self._hashed_to(f"limit\0{limit}")

@@ -1,4 +1,4 @@
-"""This reducer's part in scheduling: its gate, and a leader for each task that hashes to it."""
+"""This reducer's part in scheduling: its gate, and a leader for each task that is placed here."""
 
 import asyncio
 import logging
@@ -15,6 +15,7 @@ from clippool.dispatch.lending import Keepers
 from clippool.dispatch.loans import Allowance, Demand
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.pieces import Pieces
+from clippool.dispatch.pins import Pinner
 from clippool.dispatch.port import FleetView, SchedulingPort
 from clippool.dispatch.quarantine import Quarantine
 from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
@@ -51,7 +52,7 @@ class Scheduling(Operators):
         self.gate = Gate(port, Credentials(reducer), self._random.getrandbits(64 - GATE_SHIFT))
         self.leaders: dict[str, Leader] = {}  # by task
         self._reducer, self._keepers = reducer, Keepers(port, self._random)
-        self._pieces = Pieces(self.gate)
+        self._pieces, self._pinner = Pieces(self.gate), Pinner(port.name)
         self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
         self._failed: set[str] = set()
         self._quarantines: dict[str, Quarantine] = {}  # by task
@@ -96,14 +97,24 @@ class Scheduling(Operators):
 
     async def _keep_up(self) -> None:
         while True:
+            began_at = self._port.now()
             await asyncio.sleep(UPKEEP_S)
             self._pieces.tidy(now := self._port.now())
+            self._pin(now - began_at, now)
             for task, leader in list(self.leaders.items()):
                 is_idle = not leader.jobs and now - leader.heard_at > RETIRE_AFTER_S
                 if is_idle or now - self._early.get(task, now) > UPKEEP_S:
                     self._drop(task)
                 else:
                     leader.jobs.resume(self._quarantines[task].review(leader.jobs.is_loading, now))
+
+    def _pin(self, elapsed_s: float, now: float) -> None:
+        costs, peers = dict[str, float](), self._reducer.peers
+        for task, leader in self.leaders.items():
+            if task not in self._early:
+                costs[task], leader.spent_s = leader.spent_s / elapsed_s, 0.0
+        peers.pins = self._pinner.review(costs, peers.heartbeats, self._port.places.reducers, now)
+        peers.leads_share = sum(costs.values())
 
     def _on_verdicts(self) -> None:
         for leader in list(self.leaders.values()):

@@ -531,6 +531,8 @@ class Heartbeat(Message, tag=26):
     sheds_schedulers: bool = False
     release: str = ""  # empty before 0.10.0
     takers: int = 0  # its siblings that are catching up, and so share the time that it has for copies
+    pins: dict[str, tuple[int, str]] = {}  # this and the next are as in `dispatch.pins`
+    leads_share: float = 0
 
 
 class GetMap(Message, tag=27):

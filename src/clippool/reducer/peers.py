@@ -70,6 +70,7 @@ class Peers:
         self.version = self.known_format = 0
         self.links = Links()
         self.patience_s = 0.0  # that this reducer asks of its clients
+        self.pins, self.leads_share = dict[str, tuple[int, str]](), 0.0  # for its heartbeats
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat(format=FORMAT)}
         self.on_newer_map: Callable[[str], None] = lambda sender: None
         # For large proposals. `unwrap` calls back with the whole message, or with None if it cannot get that.
@@ -312,6 +313,8 @@ class Peers:
             broken_links=len(self.links.broken),
             clock_ms=self.clock.ms(),
             release=self._release,
+            pins=self.pins,
+            leads_share=self.leads_share,
         )
         self._on_heartbeat(self.name, heartbeat, _ignore)
         # A client gains by leaving a reducer that lags alone, so only the lag that a sibling shares counts.
@@ -376,6 +379,7 @@ class Peers:
             heartbeat.broken_links,
             heartbeat.is_slow,
             heartbeat.stays_slow,
+            heartbeat.pins,
         )
         if news != self._told_everyone:
             self._told_everyone, turns = news, 1
@@ -395,6 +399,8 @@ class Peers:
         if self._is_too_old(sender) and (not last or last.format != heartbeat.format):
             logger.warning("%s runs a release that is too old for this one: stop it, and upgrade it", sender)
         if heartbeat.unheard or heartbeat.waiting_for or heartbeat.is_busy or heartbeat.sheds_schedulers:
+            self._tasks.stir()
+        if last and last.pins != heartbeat.pins:
             self._tasks.stir()
         self.clock.hear(heartbeat.clock_ms)
         self.on_heartbeat(sender, heartbeat)

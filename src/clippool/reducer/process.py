@@ -298,7 +298,8 @@ class Reducer:
         self.replica.set_disk_works(not self.ports.log.problem)
         self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
-        to_everyone = self._review_slowness(now) or is_slow
+        has_moved = self.peers.pins != self.peers.heartbeats[self.name].pins
+        to_everyone = self._review_slowness(now) or is_slow or has_moved
         is_due = self._ticks % 2 == 0 or lag_s > TICK_S / 2  # a late tick may be the only one for long
         if to_everyone or is_due:
             self._beat(lag_s, to_everyone=to_everyone)
