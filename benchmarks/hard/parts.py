@@ -15,12 +15,11 @@ import uvloop
 
 import clippool
 from benchmarks.hard import task
+from benchmarks.hard.task import SMALL_EACH, SMALL_S, SMALL_SHARDS, note_small
 from clippool.client.transport.address import Access
 from clippool.simulate.processes import YOUNG_OBJECTS_PER_COLLECTION, allow_many_connections
 from clippool.simulate.worker import SimulatedWorker
 from clippool.wire.work import WorkerInfo
-
-SMALL_SHARDS, SMALL_EACH, SMALL_S = 10, 5, 0.01
 
 _params_in = cache(json.loads)
 
@@ -55,23 +54,20 @@ async def fleet(name, numbers, slots, tasks, start_at):
 async def small_jobs(tasks, every_s):
     """Submits them by the clock, and writes down when each began and ended."""
 
-    def note(job, **facts):
-        print(json.dumps({"job": job, **facts}), file=notes, flush=True)
-
     async def one(job_id, name):
-        note(job_id, task=name, began=time.monotonic())
+        note_small(job_id, task=name, began=time.monotonic())
         try:
             job = await client.submit(job_id, **job_options(SMALL_SHARDS, SMALL_EACH, name, s=SMALL_S))
+            note_small(job_id, accepted=time.monotonic())
             task.check(await job.result(), SMALL_SHARDS, SMALL_EACH)
-            note(job_id, ended=time.monotonic())
+            note_small(job_id, ended=time.monotonic())
         except (clippool.ClippoolError, SystemExit) as error:
-            note(job_id, error=repr(error))
+            note_small(job_id, error=repr(error))
 
-    with open(f"{os.environ[task.FOLDER]}/small-jobs", "a") as notes:
-        async with clippool.AsyncClient(timeout=600) as client, asyncio.TaskGroup() as group:
-            for number, name in enumerate(itertools.cycle(tasks)):
-                group.create_task(one(f"small-{os.getpid()}-{number}", name))
-                await asyncio.sleep(every_s)
+    async with clippool.AsyncClient(timeout=600) as client, asyncio.TaskGroup() as group:
+        for number, name in enumerate(itertools.cycle(tasks)):
+            group.create_task(one(f"small-{os.getpid()}-{number}", name))
+            await asyncio.sleep(every_s)
 
 
 def job_options(shards, each, name="run", **params):

@@ -12,6 +12,7 @@ import threading
 import time
 from collections import defaultdict
 from contextlib import ExitStack, suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import ClassVar
 
@@ -173,7 +174,7 @@ class Rig:
             jobs[line["job"]] |= line
         return jobs.values()
 
-    def small_jobs_s(self, since=0, till=math.inf):
+    def small_jobs_s(self, since=0, till=math.inf, start="began", end="ended"):
         """From submit to result, of those that began in that span. It waits for them."""
         till = min(till, now())
 
@@ -181,7 +182,13 @@ class Rig:
             return [job for job in self._small_jobs() if since <= job["began"] < till]
 
         until(lambda: all("ended" in job for job in chosen()))
-        return [job["ended"] - job["began"] for job in chosen()]
+        return [job[end] - job[start] for job in chosen()]
+
+    def print_small_jobs(self, since):
+        till = now()
+        print("Small jobs:", spread(self.small_jobs_s(since, till)))
+        for start, end in pairwise(("began", "accepted", "scored", "ended")):
+            print(f"  From {start} to {end}:", spread(self.small_jobs_s(since, till, start, end)))
 
     # Meters
 

@@ -5,10 +5,12 @@ A job's `params` may give `s`, the mean length, `spread`, the share by which len
 """
 
 import asyncio
+import json
 import mmap
 import os
 import random
 import time
+from collections import Counter
 from functools import cache
 
 import numpy as np
@@ -17,6 +19,9 @@ import clippool
 
 FOLDER = "BENCH_HARD_FOLDER"
 BEGUN, ENDED, LAST_END_AT = COUNTS = range(3)  # in each process's file. Small jobs are left out
+SMALL_SHARDS, SMALL_EACH, SMALL_S = 10, 5, 0.01
+
+_small_ends = Counter()
 
 
 def task_named(name):
@@ -60,6 +65,11 @@ def count_end(at):
     own[LAST_END_AT] = max(own[LAST_END_AT], at)
 
 
+def note_small(job, **facts):
+    with open(f"{os.environ[FOLDER]}/small-jobs", "a") as notes:
+        notes.write(json.dumps({"job": job, **facts}) + "\n")
+
+
 def _finish(rollout):
     if uri := uri_of(rollout.params, rollout.job, rollout.shard, rollout.index):
         rollout.set_uri(uri)
@@ -79,6 +89,9 @@ def __getattr__(name):
 
     async def small(rollout):
         await asyncio.sleep(length_of(rollout.params))
+        _small_ends[rollout.job] += 1
+        if _small_ends[rollout.job] == SMALL_SHARDS * SMALL_EACH:
+            note_small(rollout.job, scored=time.monotonic())
         return _finish(rollout)
 
     return clippool.rollout(run if name.startswith("run") else small)

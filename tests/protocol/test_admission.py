@@ -210,3 +210,16 @@ def test_a_surge_leaves_room_for_the_return_of_a_replica_that_is_down():
         return reducer.run(2 * USUAL_CAPACITY, 60)[0]
 
     assert 0.93 < accepted(True) / accepted(False) / 0.85 < 1
+
+
+def test_a_sweep_leaves_room_for_its_teams_other_tasks_and_many_tasks_leave_room_for_another_team():
+    def of(task):
+        return Spec(50, 3600, rollouts_per_shard=1, task=f"evals:{task}")
+
+    reducer = Reducer()
+    while reducer.submit(of("sweep"), "greedy"):
+        pass
+    assert all(reducer.submit(of("other"), "greedy") for _ in range(50))
+    assert not reducer.submit(of("sweep"), "greedy")
+    assert not all(reducer.submit(of(f"t{number}"), "greedy") for number in range(1000))
+    assert all(reducer.submit(of("sweep"), "modest") for _ in range(50))

@@ -31,10 +31,11 @@ class Surge:
         monkeypatch.setattr(Admission, "_why_too_fast", self._why_too_fast)
 
     def _why_too_fast(self, spec, owner):
-        return TOO_FAST if self.is_on and owner == "greedy" and spec.shards >= 100 else None
+        is_greedy = owner == "greedy" and spec.task != "evals:other"
+        return TOO_FAST if self.is_on and is_greedy and spec.shards >= 100 else None
 
-    async def submit(self, number, owner="greedy", shards=100, is_first=True):
-        arguments = self.names[number], Submission.of(Spec(shards, 600)), owner
+    async def submit(self, number, owner="greedy", shards=100, is_first=True, task=None):
+        arguments = self.names[number], Submission.of(Spec(shards, 600, task=task)), owner
         return await self.world.call(lambda one: one.jobs.submit(*arguments, is_first=is_first), "n1/0")
 
 
@@ -90,6 +91,18 @@ def test_a_refusal_shuts_out_neither_another_owner_nor_a_smaller_job(monkeypatch
             surge.submit(1), surge.submit(2, owner="modest"), surge.submit(3, shards=99)
         )
         assert isinstance(same, Overloaded) and all(is_new for is_new, _ in others)
+
+    run(scenario)
+
+
+def test_a_refusal_does_not_shut_out_a_job_of_another_task(monkeypatch):
+    async def scenario(world):
+        surge = Surge(world, monkeypatch)
+        await surge.submit(0, task="evals:sweep")
+        same, other = await asyncio.gather(
+            surge.submit(1, task="evals:sweep"), surge.submit(2, task="evals:other")
+        )
+        assert isinstance(same, Overloaded) and other[0]
 
     run(scenario)
 

@@ -19,4 +19,4 @@ def run(shards=100_000, each=20, workers=20, slots=128, seconds=0.05, idle_s=5.0
         rig.result("busy", shards, each)
         print(f"The fleet can run {workers * slots / seconds:,.0f} a second.", span.stop())
         print("Small jobs before it:", spread(rig.small_jobs_s(idle_at, span.began)))
-        print("Small jobs beside it:", spread(rig.small_jobs_s(span.began)))
+        rig.print_small_jobs(span.began)

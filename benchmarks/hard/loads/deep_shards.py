@@ -4,7 +4,7 @@
 `--fault none` leaves all alone.
 """
 
-from benchmarks.hard.rig import Rig, now, spread, until
+from benchmarks.hard.rig import Rig, now, until
 
 TINY = "--shards 2 --each 100 --workers 4 --slots 50 --seconds 1"
 FAULT_AT = 0.2  # of the scores
@@ -27,4 +27,4 @@ def run(shards=4, each=10_000, workers=600, slots=67, seconds=20.0, fault="node"
         result = rig.result("deep", shards, each)
         print(f"The result came {now() - struck_at:.1f} s after the fault, with lost draws {result.redrawn}")
         print(f"No rollout takes over {1.5 * seconds:.1f} s.", span.stop())
-        print("Small jobs:", spread(rig.small_jobs_s(span.began)))
+        rig.print_small_jobs(span.began)

@@ -5,7 +5,7 @@
 
 import time
 
-from benchmarks.hard.rig import Rig, now, spread, until
+from benchmarks.hard.rig import Rig, now, until
 
 TINY = "--shards 2000 --workers 4 --slots 16 --seconds 0.1"
 WARM_UP_LENGTHS = 2
@@ -34,4 +34,4 @@ def run(shards=1_000_000, each=1, workers=1000, slots=64, seconds=10.0):
             f"{now() - rig.last_end_at():.2f} s after its last score. "
             f"The largest process took {rig.peak_mb:.0f} MB"
         )
-        print("Small jobs:", spread(rig.small_jobs_s(whole.began)))
+        rig.print_small_jobs(whole.began)

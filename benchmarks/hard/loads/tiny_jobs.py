@@ -10,7 +10,7 @@ import uvloop
 import clippool
 from benchmarks.hard import task
 from benchmarks.hard.parts import job_options
-from benchmarks.hard.rig import PATIENCE_S, Rig, now, spread
+from benchmarks.hard.rig import PATIENCE_S, Rig, now
 
 TINY = "--jobs 20 --shards 5 --workers 2 --seconds 0.01"
 SUBMITS_AT_ONCE = 200
@@ -44,4 +44,4 @@ def run(jobs=10_000, shards=50, each=1, workers=40, slots=64, seconds=0.2):
             f"and {span.cpu_s / jobs * 1e3:.1f} ms of CPU a job. "
             f"All were accepted after {accepted_s:.1f} s. The largest process took {rig.peak_mb:.0f} MB"
         )
-        print("Small jobs:", spread(rig.small_jobs_s(span.began)))
+        rig.print_small_jobs(span.began)

@@ -45,7 +45,6 @@ from clippool.protocol.job.notes import last_asked_ms
 from clippool.protocol.job.older_losses import with_older_losses
 from clippool.protocol.job.outcome import folded_at_close, redone, task_code_of
 from clippool.protocol.job.verdicts import kept_out_among
-from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import (
     AddNote,
     Busy,
@@ -466,7 +465,7 @@ class Jobs:
             replicas = self._quorum.in_turn(key)
             needed = self._peers.name, *replicas[: self._quorum.placement(key).quorum]
             lag_s = max(map(self._peers.lag_s, needed))
-            if busy := self.door.refusal(replicas[0], entry.owner, work_of(entry.spec), now, lag_s):
+            if busy := self.door.refusal(replicas[0], entry, now, lag_s):
                 raise Overloaded(busy.detail, busy.retry_after_s)
         await self._refusals.gather(self._peers.lag_s(self._peers.name))
         stamp_ms, is_in_doubt = self._peers.clock.ms(), False
@@ -515,9 +514,7 @@ class Jobs:
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             self._refusals.note()
             if isinstance(entry := proposal.value, Entry):
-                self.door.note(
-                    self._quorum.in_turn(key)[0], entry.owner, work_of(entry.spec), first, self._clock.now()
-                )
+                self.door.note(self._quorum.in_turn(key)[0], entry, first, self._clock.now())
             async for answer in call.poll:
                 answers.append(answer)
                 if isinstance(answer, Decide):

@@ -1,13 +1,15 @@
 """Refuses a first try at the reducer that serves it, with no message to any replica.
 
-A replica that has no credit left for an owner says in its refusal for how long it need not be asked again.
+A replica that has no credit left for an owner's task says for how long it need not be asked again.
 It goes on earning meanwhile, so no capacity is lost. Only a *first try* may be refused so: one whose client
 has no earlier try of that id without an answer. Any other needs the fences of `consensus/refused_ids.py`.
 """
 
 from typing import NamedTuple
 
+from clippool.protocol.job.work import work_of
 from clippool.protocol.messages import Busy
+from clippool.protocol.reports.values import Entry
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
 
 # A submit takes about ten lags to answer, and its client repeats it after a second or so. While reducers lag
@@ -26,13 +28,13 @@ class _Notice(NamedTuple):
 
 class Door:
     def __init__(self) -> None:
-        self._notices: dict[tuple[str, str | None], _Notice] = {}  # by replica and owner, oldest first
+        self._notices: dict[tuple[str | None, ...], _Notice] = {}  # by replica, owner and task, oldest first
         self._untold: dict[str, tuple[int, float]] = {}  # by replica: work refused, and when last
         self.jobs_refused = 0
 
-    def note(self, replica: str, owner: str | None, work: int, why: Busy, now: float) -> None:
-        self._notices.pop((replica, owner), None)
-        self._notices[replica, owner] = _Notice(now + why.holds_s, work, why)
+    def note(self, replica: str, entry: Entry, why: Busy, now: float) -> None:
+        self._notices.pop(name := (replica, entry.owner, entry.spec.task), None)
+        self._notices[name] = _Notice(now + why.holds_s, work_of(entry.spec), why)
         while (
             self._notices
             and self._notices[oldest := next(iter(self._notices))].until + MAX_HELD_OVER_S <= now
@@ -42,10 +44,10 @@ class Door:
     def is_in_use(self, now: float) -> bool:
         return bool(self._notices) and now < next(reversed(self._notices.values())).until + MAX_HELD_OVER_S
 
-    def refusal(self, replica: str, owner: str | None, work: int, now: float, lag_s: float) -> Busy | None:
+    def refusal(self, replica: str, entry: Entry, now: float, lag_s: float) -> Busy | None:
         """`lag_s` is the worst among the reducers that the submit would wait for."""
-        notice = self._notices.get((replica, owner))
-        if not notice or work < notice.work:
+        notice = self._notices.get((replica, entry.owner, entry.spec.task))
+        if not notice or work_of(entry.spec) < notice.work:
             return None
         if now >= notice.until + (MAX_HELD_OVER_S if notice.why.holds_s and lag_s > LONG_LAG_S else 0):
             return None

@@ -31,6 +31,7 @@ REFUSAL_HOLDS_S = DEPTH_S / 2  # so the bucket does not overflow while nobody as
 LED_PART = 0.3
 TOO_FAST = "jobs are arriving faster than the reducers can finish them"
 RECENT_S = 4.0  # for how long an owner's admissions count against it
+TASK_LEEWAY = 0.5  # of an owner's, for its task that has had nothing. The rest is only for other owners
 # How much of a busy reducer's time the copies for a returned replica may take. It is kept free while that
 # replica is down, since a cut at its return would be too late. From then on the copies lower the measured
 # speed, so nothing more is taken off.
@@ -68,6 +69,7 @@ class Admission:
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
         self._is_outrun = self._are_others_outrun = False
         self._recent: dict[str | None, float] = {}  # the instalments that each owner has lately paid
+        self._recent_by_task: dict[tuple[str | None, str | None], float] = {}  # and for each of its tasks
         self.jobs_admitted = self.jobs_refused = 0
 
     @property
@@ -91,6 +93,7 @@ class Admission:
         self._let_in *= math.exp(-usage.elapsed_s / AVERAGE_S)
         kept = math.exp(-usage.elapsed_s / RECENT_S)
         self._recent = {owner: work * kept for owner, work in self._recent.items() if work > 1}
+        self._recent_by_task = {one: work * kept for one, work in self._recent_by_task.items() if work > 1}
         self._share, self._led_share, self._own_rate = held or 1, 0, 0
         self._is_outrun, self._are_others_outrun = self._peak_tokens < 0, False
         for share, others, has_replica_down in led:
@@ -139,6 +142,8 @@ class Admission:
         self.jobs_admitted += 1
         self._own_tokens -= self._instalment(spec)
         self._recent[owner] = self._recent.get(owner, 0) + self._instalment(spec)
+        paid = self._recent_by_task.get((owner, spec.task), 0)
+        self._recent_by_task[owner, spec.task] = paid + self._instalment(spec)
         if not self.is_surge:  # outside a surge, cap the debt that a later surge would have to repay
             self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
         self._owed += work_of(spec) - self._instalment(spec)
@@ -172,7 +177,12 @@ class Admission:
     def _why_too_fast(self, spec: Spec, owner: str | None) -> str | None:
         if self._owed > MAX_OWED_DEPTHS * self._depth and work_of(spec) > self._instalment(spec):
             return "large jobs are arriving faster than the reducers can finish them"
-        if not self.is_surge or self._own_tokens >= -_leeway(self._recent, owner) * self._depth:
+        if not self.is_surge or self._own_tokens >= -self._leeway_in_pace(owner, spec.task) * self._depth:
             return None
         self.count_refused(self._instalment(spec))
         return TOO_FAST
+
+    def _leeway_in_pace(self, owner: str | None, task: str | None) -> float:
+        own = self._recent.get(owner, 0)
+        of_other_tasks = 1 - self._recent_by_task.get((owner, task), 0) / own if own else 0
+        return max(_leeway(self._recent, owner), TASK_LEEWAY * of_other_tasks)
