@@ -54,7 +54,9 @@ def test_a_remove_first_finishes_the_handover_that_another_began(tmp_path):
         assert members(own, "n2") == ["n2", "n4", "n5"] and has_three_replicas(own)
 
 
-@pytest.mark.parametrize("knowing", ["nothing", "the fence", "what they have heard", "half of them all"])
+@pytest.mark.parametrize(
+    "knowing", ["nothing", "the fence", "the nodes", "what they have heard", "half of them all"]
+)
 def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp_path, knowing):
     """The power fails before the nodes have noted the removal, or all of it."""
 
@@ -62,8 +64,12 @@ def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp
         return msgspec.json.decode((own.data_dir(name) / "known.json").read_bytes(), type=Known)
 
     def all_wait_for_n1():
-        """A node that has noted the removal starts its member, and then waits only for a quorum of three."""
+        """A node that has noted the removal starts its member, and then waits only for a quorum of three.
+
+        It notes the list of nodes and the fence apart, and needs both.
+        """
         noted = {name for name in own.names if all(node.name != "n1" for node in known_to(name).nodes)}
+        noted = {name for name in noted if "n1" in known_to(name).roster.fenced}
         reasons = {name: "catching up" if name in noted else "n1" for name in own.names}
         return len(noted) < 3 and all(reason in waiting(own, name) for name, reason in reasons.items())
 
@@ -83,12 +89,17 @@ def test_partitions_that_wait_for_a_removed_node_are_freed_after_a_power_cut(tmp
         operating(own, drop_n1_as_0_12_did)
         if knowing == "half of them all":
             eventually(lambda: all(len(known_to(name).nodes) == 4 for name in ("n3", "n4")))
+        if knowing == "the nodes":
+            eventually(lambda: all(len(known_to(name).nodes) == 4 for name in own.names[1:]))
         if knowing in ("the fence", "half of them all"):
             eventually(lambda: all("n1" in known_to(name).roster.fenced for name in own.names))
         own.kill("n1")
         own.power_off(*own.names)
         for name in ("n2", "n5") if knowing == "half of them all" else ():
             known = replace(before[name], roster=known_to(name).roster)
+            (own.data_dir(name) / "known.json").write_bytes(msgspec.json.encode(known))
+        for name in own.names if knowing == "the nodes" else ():
+            known = replace(known_to(name), roster=before[name].roster)
             (own.data_dir(name) / "known.json").write_bytes(msgspec.json.encode(known))
         for name in own.names if knowing in ("nothing", "the fence") else ():
             known = known_to(name)
