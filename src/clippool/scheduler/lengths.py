@@ -27,10 +27,18 @@ class Running(NamedTuple):
     @classmethod
     def of(cls, state: State) -> "Running":
         draws = state.draws
-        rows = where((draws.phase == OPEN) & (draws.told == Happened.STARTED.value) & ~draws.is_along)
-        return cls(
-            rows, draws.worker[rows], state.group_rows(rows), draws.age[rows], bins_of(draws.age[rows])
+        return cls.at(
+            state, where((draws.phase == OPEN) & (draws.told == Happened.STARTED.value) & ~draws.is_along)
         )
+
+    @classmethod
+    def at(cls, state: State, rows: Array) -> "Running":
+        """Of any draws, even those that have just ended."""
+        ages_s = state.draws.age.take(rows)
+        return cls(rows, state.draws.worker.take(rows), state.group_rows(rows), ages_s, bins_of(ages_s))
+
+    def only(self, at: Array) -> "Running":
+        return Running(*(one.take(at) for one in self))
 
 
 def bins_of(seconds: Array) -> Array:

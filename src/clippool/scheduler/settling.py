@@ -42,7 +42,7 @@ def _count(state: State, rows: Array, now: float) -> None:
     state.workers.last_job[worker] = jobs = draws.job.take(rows)
     state.jobs.scored_at[jobs] = now
     is_sound &= (is_timed := ~draws.is_along.take(rows))
-    slow.note_ended(state, worker[is_timed], groups[is_timed], seconds[is_timed], is_finished=True)
+    slow.note_ended(state, lengths.Running.at(state, rows[is_timed]), is_finished=True)
     lengths.tally(state, groups[is_sound], seconds[is_sound])
     retries.note_success(state, rows, now)
     np.add.at(state.workers.shards, worker, shards := 1 / state.jobs.per_shard[draws.job[rows]])

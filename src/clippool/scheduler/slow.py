@@ -6,6 +6,10 @@ which E(s) = O. With E = E(1), the log likelihood ratio against a slowness of 1 
 A worker is slow once that is past `EVIDENCE`, and its slowness is past 3. A slow worker's draws are the
 longest, and would hide each other. So from a third of that evidence it is *odd*, and its draws are left out
 of H.
+
+A new leader *inherits* draws that have been running, and has not seen the brief ones before them end. In the
+time t that such a draw had run, its slot would have finished H(t / s) of those, so that is taken off E(s).
+Only so much is, since a draw that is far too old still shows its worker slow.
 """
 
 import math
@@ -25,6 +29,7 @@ SLOW, EVIDENCE, LEAST_EVIDENCE = 3.0, 12.0, 9.0  # the last is for a fleet of a 
 LEAST_FINISHED = 0.2  # is added to O, since no slowness explains a worker that has finished nothing
 LIKE_DRAWS = 16  # the weight of the other odd workers' finished draws, in a worker's slowness
 MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
+MAX_UNSEEN = 2.0  # ends, for each inherited draw
 PAUSE_S = 1.0  # a busy machine can hold up all its draws for this long, which shows nothing of its speed
 PAUSES = 3
 MEMORY_SLOTS, MEMORY_DRAWS = 2, 16  # a worker's finished draws fade over so many for each slot, and more
@@ -38,13 +43,29 @@ def hazards(state: State, groups: Array, bins: Array) -> Array:
     return np.minimum(found, MAX_HAZARD)
 
 
-def _excused(state: State, worker: Array, groups: Array, seconds: Array) -> Array:
-    """A pause explains no lateness that goes on for several times as long."""
+def _inherited(state: State, some: Running) -> tuple[Array, Array]:
+    """Their places, and the bins of their ages when their workers came to this leader."""
+    came_s = state.workers.joined_at - state.workers.offset_s
+    ages_s = came_s.take(some.worker) - state.draws.began.take(some.rows)
+    return (at := where(ages_s > 0)), bins_of(ages_s.take(at))
+
+
+def _excused(state: State, some: Running) -> Array:
+    """A pause explains no lateness that goes on for several times as long.
+
+    The test is of whether E is over twice O, so each unseen end takes two off it.
+    """
     pause_s = (PAUSES * PAUSE_S - state.workers.late_s).clip(0, PAUSE_S).astype(np.float32)
-    return hazards(state, groups, bins_of(seconds - pause_s.take(worker)))
+    each, (at, bins) = (
+        hazards(state, some.group, bins_of(some.age_s - pause_s.take(some.worker))),
+        _inherited(state, some),
+    )
+    each[at] -= 2 * np.minimum(hazards(state, some.group.take(at), bins), MAX_UNSEEN)
+    return each
 
 
-def note_ended(state: State, worker: Array, groups: Array, seconds: Array, *, is_finished: bool) -> None:
+def note_ended(state: State, ended: Running, *, is_finished: bool) -> None:
+    _, worker, groups, seconds, _ = ended
     workers, own = state.workers, distinct(worker)
     place = own.searchsorted(worker)
     counts = np.bincount(place) * is_finished
@@ -53,28 +74,31 @@ def note_ended(state: State, worker: Array, groups: Array, seconds: Array, *, is
         workers.last_s[worker] = seconds
     kept = np.exp(-counts / (MEMORY_SLOTS * workers.slots.take(own) + MEMORY_DRAWS))
     workers.finished[own] = workers.finished.take(own) * kept + counts
-    workers.excused[own] = workers.excused.take(own) * kept + np.bincount(
-        place, _excused(state, worker, groups, seconds)
-    )
-    bins, slots = bins_of(seconds), np.maximum(workers.slots.take(own), 1)
+    workers.excused[own] = workers.excused.take(own) * kept + np.bincount(place, _excused(state, ended))
+    slots = np.maximum(workers.slots.take(own), 1)
     is_late = hazards(state, groups, bins_of(seconds / SLOW)) > 1
     workers.late_s[own] *= np.exp(-np.bincount(place, ~is_late) / slots)
     workers.late_s[own] += np.bincount(place, seconds * is_late) / slots
-    expected = _sums(state, place, groups, bins, len(own))
+    expected = _sums(state, place, ended, len(own))
     workers.expected[own] = workers.expected.take(own, axis=0) * kept[:, None] + expected
 
 
-def _sums(state: State, place: Array, groups: Array, bins: Array, count: int) -> Array:
+def _sums(state: State, place: Array, some: Running, count: int) -> Array:
     """E at each of `SHIFTS`, for so many workers."""
-    each = hazards(state, groups[:, None], bins[:, None] - SHIFTS)
+    each, (at, bins) = (
+        hazards(state, some.group[:, None], some.bins[:, None] - SHIFTS),
+        _inherited(state, some),
+    )
+    if len(at):
+        each[at] -= np.minimum(hazards(state, some.group[at, None], bins[:, None] - SHIFTS), MAX_UNSEEN)
     cells = place[:, None] * len(SHIFTS) + np.arange(len(SHIFTS))
     return np.bincount(cells.ravel(), each.ravel(), count * len(SHIFTS)).reshape(-1, len(SHIFTS))
 
 
 def counts_of(state: State, own: Array, running: Running) -> tuple[Array, Array]:
     """E at each of `SHIFTS`, and O, of these workers, which are in order."""
-    at = _draws_of(state, own, running)
-    sums = _sums(state, own.searchsorted(running.worker[at]), running.group[at], running.bins[at], len(own))
+    some = running.only(_draws_of(state, own, running))
+    sums = _sums(state, own.searchsorted(some.worker), some, len(own))
     return state.workers.expected[own] + sums, state.workers.finished[own]
 
 
@@ -93,8 +117,8 @@ def review(state: State, running: Running, now: float) -> None:
     is_present, is_slow = are_present(state), workers.slowness > 1
     if 2 * np.count_nonzero(is_slow & is_present) >= np.count_nonzero(is_present):
         clear(state, where(is_slow & is_present))  # they are what the fleet now is
-    each = _excused(state, running.worker, running.group, running.age_s)
-    expected: Array = workers.excused + np.bincount(running.worker, each, workers.capacity)
+    each = np.bincount(running.worker, _excused(state, running), workers.capacity)
+    expected: Array = np.maximum(workers.excused + each, 0)
     compared = where(is_present & (workers.slowness == 1) & (expected + workers.finished > 0))
     if len(compared) + np.count_nonzero(is_slow & is_present) >= MIN_WORKERS and len(compared) > 1:
         # If most look slow, the hazard is off: a few are too fast, or a rare kind of outcome takes very long.
@@ -205,5 +229,5 @@ def _stop(state: State, running: Running, now: float) -> None:
     may_stop &= runs.are_in_last_wave(state)[job]
     at = at[may_stop]
     np.add.at(jobs.quick_draws, job[may_stop], beside[may_stop])
-    note_ended(state, running.worker[at], running.group[at], running.age_s[at], is_finished=False)
+    note_ended(state, running.only(at), is_finished=False)
     ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)
