@@ -1,6 +1,6 @@
 """Whom a lab convicts, and how long its jobs wait for that, on the real scheduler in virtual time.
 
-    python -m benchmarks.scheduler_lab SCALE RUNS [FIRST_SEED [HOLD_SECONDS [BROKEN_SHARE]]]  # 0.05 4 0 300 0.02
+    python -m benchmarks.scheduler_lab SCALE RUNS [FIRST_SEED [HOLD_S [BROKEN]]]  # 0.05 4 0 300 0.02
 
 The jobs, the machines and their faults are those of `clippool simulate lab`. The leader goes with the zone.
 """
@@ -105,14 +105,18 @@ def run(lab):
     return (
         f"{lab.seed} | {len(delays_s)} of {lab.broken_workers} | {np.median(delays_s or 0):.0f} | {wrong} | "
         f"{len(world.slowed)} | "
-        f"{len(world.most)}, up to {level:.1f} ({finding}) | {np.count_nonzero(waits_s > 1)} of {len(waits_s)} | "
+        f"{len(world.most)}, up to {level:.1f} ({finding}) | "
+        f"{np.count_nonzero(waits_s > 1)} of {len(waits_s)} | "
         f"{waits_s.sum():.0f}, {waits_s.max():.0f} | {counts['false']}, {counts['moved']} | "
         f"{counts['replays'] / counts['draws']:.2%} | {counts['draws']:,}"
     )
 
 
 def main(scale=0.05, runs=4, first_seed=0, hold_s=300, broken=0.02):
-    print("seed | convicted | median seconds | sound convicted | and slow | and past 8 | jobs held over 1 s | ", end="")
+    print(
+        "seed | convicted | median seconds | sound convicted | and slow | and past 8 | jobs held over 1 s | ",
+        end="",
+    )
     print("seconds held, in all and at most | false scores, and jobs that they move | replays | draws")
     seeds = range(int(first_seed), int(first_seed + runs))
     labs = [Lab(seed=seed, scale=scale, hold_s=hold_s, broken=broken) for seed in seeds]

@@ -25,6 +25,7 @@ COMPUTING = {
     "calibration": "honest setups --trials 8 --shards 30 --seed 0 --processes 1",
     "scheduler_draws": "small 1 0 cost",
     "scheduler_evidence": "power 1 0 'half, in one job of 32 shards of 100'",
+    "scheduler_lab": "0.001 1 0 1 0",
     "scheduler_turn": "20 8 1 3",
     "shard_functions": "nodes 2 4",
     "closing_draws": "400 --cells --no-budgets",
