@@ -122,11 +122,10 @@ async def measure(options, site, tasks, processes):
     loop, cluster, marks = asyncio.get_running_loop(), site.cluster, SimpleNamespace(fault=None)
     jobs = options.jobs or 3 * options.workers * options.slots // options.rollouts
     jobs, places = max(jobs, 3 * len(tasks)), Places(list(reducers_of(cluster.config.nodes)), 0)
-    marks.leaders = [places.owner_of(task) for task in tasks]
 
     def cause_fault():
         began_s = time.time()
-        for wait_s in faults.FAULTS[options.fault](site, node_of(marks.leaders[0]), options.fault_s):
+        for wait_s in faults.FAULTS[options.fault](site, node_of(places.owner_of(tasks[0])), options.fault_s):
             time.sleep(wait_s)
         ended_s = time.time()
         cluster.wait_healthy()

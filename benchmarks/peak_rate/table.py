@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.peak_rate.fleet import BIN_S, FRAMES, LATE_MS, SAVES, SESSIONS, STARTS
 
-NORMAL_SHARE, WINDOW_S = 0.9, 1.0
+NORMAL_SHARE, STALLED_SHARE, WINDOW_S = 0.9, 0.5, 1.0
 
 
 class Used(NamedTuple):
@@ -17,10 +17,14 @@ class Used(NamedTuple):
 
 
 def back_after_s(starts, normal):
-    """When the last second began that had too few starts, or None if that is the run's last."""
-    window = round(WINDOW_S / BIN_S)
-    are_low = np.convolve(starts, np.ones(window), "valid") < NORMAL_SHARE * normal * WINDOW_S
-    return None if are_low[-1] else BIN_S * (are_low.nonzero()[0].max(initial=-1) + 1)
+    """When the first second with enough starts began, after the last with under half. None if none did.
+
+    Later dips are the fleet's own, since rollouts that began together end together.
+    """
+    shares = np.convolve(starts, np.ones(round(WINDOW_S / BIN_S)), "valid") / (normal * WINDOW_S)
+    last_low = (shares < STALLED_SHARE).nonzero()[0].max(initial=0)
+    later = (shares[last_low:] >= NORMAL_SHARE).nonzero()[0]
+    return BIN_S * (last_low + later[0]) if len(later) else None
 
 
 def show(options, marks, counts, zero_s):
@@ -45,7 +49,7 @@ def show(options, marks, counts, zero_s):
         f"{1e6 * nodes / max(saved, 1):.1f} µs of the nodes for a rollout: "
         f"{nodes:.2f} cores, {kernel:.2f} in the kernel"
     )
-    print(f"cores outside the reducers: {other:.2f}. Leaders: {' '.join(sorted(marks.leaders))}")
+    print(f"cores outside the reducers: {other:.2f}")
     for node, shares in cores.items():
         print(f"cores of {node}'s reducers:", *(f"{share:.2f}" for share in shares))
     largest = [
@@ -60,7 +64,7 @@ def show(options, marks, counts, zero_s):
     seconds = np.arange(zero_s, marks.ended_s - 1)
     print("thousands saved in each second:", *(f"{rate(at, at + 1) / 1000:.0f}" for at in seconds))
     if marks.fault:
-        (fault_s, healed_s, healthy_s), normal = marks.fault, rate(*hold, STARTS)
+        (fault_s, healed_s, healthy_s), normal = marks.fault, min(rate(*hold, STARTS), offered)
         print(
             f"{options.fault} from {fault_s - zero_s:.0f} to {healed_s - zero_s:.0f} s: "
             f"{rate(fault_s, healed_s) / max(saved, 1):.0%} of the rate. "
