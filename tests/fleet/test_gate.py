@@ -119,6 +119,27 @@ async def test_each_task_of_each_worker_gets_its_own_answers_in_order(upgrades):
     assert len({(frames.task, link) for _, frames in node.sent for link in frames.links}) == 6
 
 
+@both_ways
+@scenario
+async def test_a_gate_sheds_each_worker_once_so_one_that_knows_no_other_stays(upgrades):
+    busy, other = await Node(1, upgrades).start(), await Node(2, upgrades).start()
+    links = {"moves": await connected(busy.url, other.url), "stays": await connected(busy.url)}
+
+    async def greet(resets):
+        for name, link in links.items():
+            await until(lambda link=link: len(link.tasks[0].resets) == resets)
+            link.tasks[0].send(frame(hello=WorkerInfo(name, "t", "z")))
+            await until(lambda link=link: len(link.tasks[0].answers) == resets)
+
+    await greet(1)
+    busy.gate.shed()
+    await greet(2)
+    busy.gate.shed()
+    assert [link.run for link in busy.gate._links.values()] == [("stays", None)]
+    assert [link.run for link in other.gate._links.values()] == [("moves", None)]
+    assert not any(link.worker.connection.transport.is_closing() for link in busy.gate._links.values())
+
+
 @scenario
 async def test_a_turns_frames_go_in_one_message():
     node = await Node().start()

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from clippool.dispatch import leader
-from clippool.dispatch.pins import MAX_PINS, Pinner, standing
+from clippool.dispatch.pins import MAX_PINS, Pinner, should_shed, standing
 from clippool.dispatch.places import Places
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
@@ -77,6 +77,14 @@ def test_no_task_is_handed_to_a_reducer_that_is_catching_up():
     beats = {"a": Heartbeat(), "b": Heartbeat(waiting_for="copies")}
     pins = Pinner("a").review({"t:f": 0.5, "t:g": 0.4}, beats, ["a", "b"], 0)
     assert {reducer for _, reducer in pins.values()} == {"a"}
+
+
+@pytest.mark.parametrize(
+    ("shares", "sheds"), [((0.9, 0, 0), True), ((0.2, 0, 0), False), ((0.9, 0.8, 0), False), ((0.9,), False)]
+)
+def test_a_busy_leader_sheds_connections_only_if_most_others_have_room(shares, sheds):
+    beats = {str(at): Heartbeat(leads_share=share) for at, share in enumerate(shares)}
+    assert should_shed(shares[0], beats, list(beats)) == sheds
 
 
 @pytest.mark.slow

@@ -25,6 +25,7 @@ from clippool.wire.parity import Asker, Piece
 from clippool.wire.work import Mailbox
 
 MAX_HELD_FRAMES = 4  # of a worker whose token is being checked. Later ones are dropped
+SHED_AT_ONCE, MAX_SHED = 100, 100_000
 
 _HELLO_BYTES = [name for name, _ in FRAME.fields].index("hello_bytes")
 _decode_hello = msgspec.msgpack.Decoder(Hello).decode
@@ -50,6 +51,8 @@ class Worker(Protocol):
 
     def take_peers(self, peers: list[Mailbox]) -> None: ...
 
+    def hang_up(self) -> None: ...
+
 
 @dataclass(eq=False, slots=True)
 class Link:
@@ -60,6 +63,7 @@ class Link:
     held: list[tuple[bytes, Hello | None]] | None = None  # while its token is being checked
     name: str | None = None  # that the token was last admitted for
     is_heard: bool = False  # a frame of it has been passed on
+    run: tuple[str, str | None] | None = None  # its worker's name and `run_id`, as in its last `Hello`
 
 
 class Gate:
@@ -72,6 +76,7 @@ class Gate:
         self._links: dict[int, Link] = {}
         self._gathered: dict[str, Frames] = {}  # by task
         self._gaps_s: dict[str, float] = {}  # between the turns of each task's leader
+        self._shed: set[tuple[str, str | None]] = set()
         self._is_turning = False
 
     @property
@@ -87,6 +92,15 @@ class Gate:
         if self._links.pop(link.number, None) and link.is_heard:
             self._gathered_for(link.task).closed.append(link.number)
         self._gaps_s.pop(link.task, None)
+
+    def shed(self) -> None:
+        """Sends a few workers to other gates. One that comes back may know no other, so it then stays."""
+        if len(self._shed) > MAX_SHED:
+            self._shed.clear()
+        runs = ((link.run, link) for link in self._links.values() if link.run and link.run not in self._shed)
+        for run, link in list(itertools.islice(runs, SHED_AT_ONCE)):
+            self._shed.add(run)
+            link.worker.hang_up()
 
     def take(self, link: Link, frame: bytes) -> None:
         """Raises `Malformed`."""
@@ -126,7 +140,7 @@ class Gate:
     def _gather(self, link: Link, frame: bytes, hello: Hello | None) -> None:
         gathered, link.is_heard = self._gathered_for(link.task), True
         if hello:
-            gathered.hellos[len(gathered.links)] = hello
+            gathered.hellos[len(gathered.links)], link.run = hello, (hello.worker.name, hello.worker.run_id)
         gathered.links.append(link.number)
         gathered.frames.append(frame)
         gathered.size_bytes += len(frame)

@@ -24,6 +24,7 @@ from clippool.model.changes import Tokens
 from clippool.model.fleet import Verdict
 from clippool.reducer import contained
 from clippool.reducer.process import Reducer
+from clippool.scheduler.columns import cut, sizes_of
 from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.scheduler.scheduler import Scheduler
 
@@ -134,7 +135,7 @@ class Leader:
         return inbox
 
     def _hear(self, inbox: Frames, now: float) -> None:
-        sizes = np.fromiter(map(len, inbox.frames), np.intp, len(inbox.frames))
+        sizes = sizes_of(inbox.frames)
         frames = Messages(np.array(inbox.links, np.uint64), sizes, b"".join(inbox.frames))
         self.scheduler.hear(frames, inbox.hellos, now)
         if inbox.closed:
@@ -150,9 +151,10 @@ class Leader:
     def _answer(self, now: float) -> None:
         self._is_answering = False
         links, sizes, data = self.scheduler.answers(now)
-        by_gate, start = defaultdict[int, list[tuple[int, bytes]]](list), 0
-        for link, size in zip(links.tolist(), sizes.tolist(), strict=True):
-            by_gate[link >> GATE_SHIFT].append((link, data[start : start + size]))
-            start += size
+        if not len(links):
+            return
+        by_gate = defaultdict[int, list[tuple[int, bytes]]](list)
+        for answer in zip(links.tolist(), cut(data, sizes.cumsum() - sizes, sizes), strict=True):
+            by_gate[answer[0] >> GATE_SHIFT].append(answer)
         for gate, answers in by_gate.items():
             self._port.send(self._gates[gate], relayed.encode(Answers(answers, self._pace.gap_s)))

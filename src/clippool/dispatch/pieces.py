@@ -30,6 +30,8 @@ class _Unreachable:
 
     def take_peers(self, peers: list[Mailbox]) -> None: ...
 
+    def hang_up(self) -> None: ...
+
 
 @dataclass(slots=True)
 class _Sender:

@@ -26,6 +26,13 @@ def standing(heartbeats: Mapping[str, Heartbeat], reducers: Sequence[str]) -> di
     return {task: reducer for (_, reducer), task in pins if reducer in reducers}
 
 
+def should_shed(share: float, heartbeats: Mapping[str, Heartbeat], reducers: Sequence[str]) -> bool:
+    """Whether a reducer that leads so much should leave its workers' connections to the others."""
+    return share > CROWDED and 2 * sum(heartbeats[one].leads_share < share / 2 for one in reducers) > len(
+        reducers
+    )
+
+
 class Pinner:
     """One reducer's pins."""
 

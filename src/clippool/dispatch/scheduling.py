@@ -15,7 +15,7 @@ from clippool.dispatch.lending import Keepers
 from clippool.dispatch.loans import Allowance, Demand
 from clippool.dispatch.operators import Operators
 from clippool.dispatch.pieces import Pieces
-from clippool.dispatch.pins import Pinner
+from clippool.dispatch.pins import Pinner, should_shed
 from clippool.dispatch.port import FleetView, SchedulingPort
 from clippool.dispatch.quarantine import Quarantine
 from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
@@ -115,6 +115,8 @@ class Scheduling(Operators):
                 costs[task], leader.spent_s = leader.spent_s / elapsed_s, 0.0
         peers.pins = self._pinner.review(costs, peers.heartbeats, self._port.places.reducers, now)
         peers.leads_share = sum(costs.values())
+        if should_shed(peers.leads_share, peers.heartbeats, self._port.places.reducers):
+            self.gate.shed()
 
     def _on_verdicts(self) -> None:
         for leader in list(self.leaders.values()):

@@ -1,11 +1,10 @@
 """Sends workers the orders that they are owed, each once the changes that it rests on are saved."""
 
-from itertools import chain
-
 import numpy as np
 
+from clippool.model.text_spans import gather_text
 from clippool.scheduler import pace
-from clippool.scheduler.columns import Array, are_first, cut, grouped, ranks, sizes_of, totals, where
+from clippool.scheduler.columns import Array, are_first, grouped, ranks, sizes_of, totals, where
 from clippool.scheduler.interface import Messages
 from clippool.scheduler.state import State
 from clippool.wire import fleet
@@ -51,12 +50,14 @@ def _answer(state: State, due: Array, rows: Array) -> Messages:
     heads["beat_s"] = workers.beat_s[due] = np.where(workers.busy.take(due), pace.beat_s(state), MAX_BEAT_S)
     workers.answers[due] += 1
     workers.is_unanswered[due] = False
-    total, pieces = np.full(len(due), ANSWER.itemsize), []
-    for name, (data, sizes) in sections.items():
-        heads[name], total = sizes // ORDER.itemsize if name == "orders" else sizes, total + sizes
-        pieces.append(cut(data, sizes.cumsum() - sizes, sizes))
-    parts = zip(heads.view(f"V{ANSWER.itemsize}").tolist(), *pieces, strict=True)
-    return Messages(workers.link.take(due), total, b"".join(chain.from_iterable(parts)))
+    for name, (_, sizes) in sections.items():
+        heads[name] = sizes // ORDER.itemsize if name == "orders" else sizes
+    data = b"".join([heads.tobytes(), *(data for data, _ in sections.values())])
+    sizes = np.stack([np.full(len(due), ANSWER.itemsize), *(sizes for _, sizes in sections.values())])
+    firsts = sizes.cumsum().reshape(sizes.shape) - sizes
+    return Messages(
+        workers.link.take(due), sizes.sum(0), gather_text(data, firsts.T.ravel(), sizes.T.ravel())
+    )
 
 
 def _orders(state: State, due: Array, rows: Array) -> dict[str, Section]:
@@ -78,7 +79,7 @@ def _orders(state: State, due: Array, rows: Array) -> dict[str, Section]:
         if names := _describe(state, granted, job, orders[grants]):
             sections["text_bytes"] = b"".join(names), totals(own, sizes_of(names), len(due))
         sections["briefs_bytes"] = _briefs(state, due, own, job, held)
-    data = orders.take(whose.argsort(kind="stable")).tobytes()
+    data = grouped(orders.view(f"V{ORDER.itemsize}"), whose).tobytes()
     return {"orders": (data, ORDER.itemsize * np.bincount(whose, minlength=len(due))), **sections}
 
 

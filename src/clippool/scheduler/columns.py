@@ -5,11 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from clippool.model import _spans
 from clippool.model.spans import spans
 
 Array = NDArray[Any]
 NO_ROWS: Array = np.zeros(0, np.intp)
 FIRST_ROWS = 4
+PACKED_FROM = 1000  # keys
 SPARSE = 8  # an arena is packed once it uses under one row in so many
 
 
@@ -63,8 +65,9 @@ class Table(_Columns):
         return self._free[free - count : free][::-1].copy()
 
     def free(self, rows: Array) -> None:
+        ordered = np.sort(rows)  # so that each column is written in one sweep
         for name, blank in self._blanks.items():
-            getattr(self, name)[rows] = blank[0]
+            getattr(self, name)[ordered] = blank[0]
         free, self.count = self.capacity - 1 - self.count, self.count - len(rows)
         self._free[free : free + len(rows)] = rows
 
@@ -154,7 +157,8 @@ def where(flags: Array) -> Array:
 
 
 def cut(data: bytes, firsts: Array, sizes: Array) -> list[bytes]:
-    return list(map(data.__getitem__, map(slice, firsts.tolist(), (firsts + sizes).tolist())))
+    """An empty piece may begin anywhere."""
+    return _spans.cut(data, np.where(sizes, firsts, 0).astype(np.intp, copy=False), sizes.astype(np.intp))
 
 
 def fixed(data: bytes, firsts: Array, size: int) -> Array:
@@ -164,13 +168,11 @@ def fixed(data: bytes, firsts: Array, size: int) -> Array:
 
 
 def cut_objects(data: bytes, firsts: Array, sizes: Array) -> Array:
-    if len(sizes) and sizes[0] and (sizes == sizes[0]).all():
-        return fixed(data, firsts, sizes.item(0)).astype(object)
     return np.fromiter(cut(data, firsts, sizes), object, len(sizes))
 
 
 def sizes_of(items: list[bytes]) -> Array:
-    return np.fromiter(map(len, items), np.intp, len(items))
+    return np.frombuffer(_spans.lengths(items), np.intp)
 
 
 def totals(owners: Array, values: Array, count: int) -> Array:
@@ -209,7 +211,17 @@ def distinct(values: Array) -> Array:
     return kept
 
 
+def order_of(keys: Array) -> Array:
+    """A stable argsort. numpy sorts values several times as fast, so each key takes its place along."""
+    if len(keys) < PACKED_FROM or keys.dtype.kind != "i" or keys.min() < 0 or keys.max() >= 2**31:
+        return keys.argsort(kind="stable")
+    packed: Array = keys.astype(np.intp, copy=False) << 32 | np.arange(len(keys))
+    packed.sort()
+    packed &= 2**32 - 1
+    return packed
+
+
 def grouped(rows: Array, keys: Array) -> Array:
     """The rows in the order of their keys."""
-    ordered: Array = rows.take(keys.argsort(kind="stable"))
+    ordered: Array = rows.take(order_of(keys))
     return ordered

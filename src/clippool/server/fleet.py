@@ -64,6 +64,9 @@ class _Channel(NamedTuple):
     def take_peers(self, peers: list[Mailbox]) -> None:
         self.connection.write(packet(Kind.GROUP, self.number, self.connection.group_of(peers)))
 
+    def hang_up(self) -> None:
+        self.connection.transport.abort()
+
 
 class FleetConnection(Framed):
     max_frame_bytes = 2**32  # `data_received` checks the real limit, so that it can say why it refuses

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from clippool.model.draws import DRAW, DrawRows, Stage, draw_keys, text_sizes
 from clippool.model.spans import Ints, take_spans
+from clippool.model.text_spans import gather_text
 
 Flags = NDArray[np.bool_]
 
@@ -29,13 +30,15 @@ class Backlog(NamedTuple):
         return Backlog._make(map(np.concatenate, pairs))
 
     def take(self, places: Ints) -> "Backlog":
+        sizes = text_sizes(self.rows)
+        text = gather_text(self.text, (sizes.cumsum() - sizes).take(places), sizes.take(places))
         return Backlog(
             self.rows.take(places),
             self.handles.take(places),
             self.metrics.take(places),
             self.numbers.take(places),
             take_spans(self.scores, self.metrics, places),
-            take_spans(self.text, text_sizes(self.rows), places),
+            np.frombuffer(text, np.uint8),
         )
 
     def only(self, are_kept: Flags) -> "Backlog":
