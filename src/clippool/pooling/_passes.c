@@ -21,7 +21,7 @@
 #define WIDE
 #endif
 
-static PyObject *empty, *float64, *int64, *uint64, *boolean, *ndarray, *several, *fsum;
+static PyObject *empty, *float64, *float32, *int64, *uint64, *boolean, *ndarray, *several, *fsum;
 
 typedef struct {
     Py_ssize_t length, most; /* of every array, but for a table */
@@ -82,15 +82,15 @@ static int read_array(Call *call, int at, PyObject *given) {
         return 0;
     }
     int fits = view.ndim == 1 && view.strides[0] == view.itemsize && view.len && view.shape[0] <= call->most &&
-               !view.format[1] && view.itemsize == (*view.format == '?' ? 1 : 8);
+               !view.format[1] && view.itemsize == (*view.format == '?' ? 1 : *view.format == 'f' ? 4 : 8);
     if (fits)
         call->in[at].items = view.buf, call->in[at].kind = *view.format, call->in[at].size = view.shape[0];
     PyBuffer_Release(&view);
     return fits;
 }
 
-/* `wanted` has a letter for each argument. Arrays: d float64, l int64, L uint64, * any, t a table of float64 or
-   bool, and i one of int64. x is float64, bool or one float, and is read as d. o is float64, bool or None. f is a float, n a size, and g
+/* `wanted` has a letter for each argument. Arrays: d float64, l int64, L uint64, * any, t a table of any,
+   and i one of int64. x is float64, bool or one float, and is read as d. o is float64, bool or None. f is a float, n a size, and g
    a single group. A + before them all allows longer arrays. */
 static int read_arguments(Call *call, const char *wanted, PyObject *const *given, Py_ssize_t count) {
     call->most = *wanted == '+' ? wanted++, INT32_MAX : MAX_LENGTH;
@@ -114,7 +114,7 @@ static int read_arguments(Call *call, const char *wanted, PyObject *const *given
             in->number = PyFloat_AS_DOUBLE(given[at]);
         else if (want == 'f' || !read_array(call, at, given[at]))
             return 0;
-        else if (want == 'x' || want == 't' || want == 'o' ? in->kind != 'd' && in->kind != '?' : want != '*' && in->kind != (want == 'i' ? 'l' : want))
+        else if (want == 'x' || want == 'o' ? in->kind != 'd' && in->kind != '?' : want != '*' && want != 't' && in->kind != (want == 'i' ? 'l' : want))
             return 0;
         else if (want != 't' && want != 'i') {
             if (call->length && call->length != in->size)
@@ -298,7 +298,9 @@ PASS(max_by, "+lxnf") { BY_OWNER(call->in[3].number, larger(so_far, value)); }
 PASS(picked, "+tl") {
     const __auto_type table = call->in[0];
     const uint64_t *places = call->in[1].keys;
-    void *found = made(call, call->length, table.kind == 'd' ? float64 : boolean);
+    const char kind = table.kind;
+    PyObject *type = kind == 'd' ? float64 : kind == 'l' ? int64 : kind == 'L' ? uint64 : kind == 'f' ? float32 : kind == '?' ? boolean : NULL;
+    void *found = type ? made(call, call->length, type) : NULL;
     if (!found)
         return NULL;
 #define PICK(Item) \
@@ -308,10 +310,60 @@ PASS(picked, "+tl") {
         ((Item *)found)[at] = ((const Item *)table.items)[places[at]]; \
     }
     unlock(call);
-    if (table.kind == 'd')
-        PICK(double)
-    else
+    if (kind == '?')
         PICK(uint8_t)
+    else if (kind == 'f')
+        PICK(uint32_t)
+    else
+        PICK(uint64_t)
+    return first_made(call);
+}
+
+PASS(marked, "+ln") {
+    const int64_t *places = call->in[0].ints, size = call->in[1].size;
+    uint8_t *restrict found = made(call, size, boolean);
+    if (!found)
+        return NULL;
+    unlock(call);
+    memset(found, 0, size);
+    EACH(at, call->length) {
+        const uint64_t place = places[at] + (places[at] < 0 ? size : 0);
+        if (place >= (uint64_t)size)
+            return NULL;
+        found[place] = 1;
+    }
+    return first_made(call);
+}
+
+PASS(sum_picked, "+ltln") {
+    const uint64_t *owner = call->in[0].keys, *places = call->in[2].keys, owners = call->in[3].size;
+    const __auto_type table = call->in[1];
+    double *restrict found = table.kind == 'd' ? made(call, owners, float64) : NULL;
+    if (!found)
+        return NULL;
+    unlock(call);
+    memset(found, 0, owners * sizeof *found);
+    EACH(at, call->length) {
+        if (owner[at] >= owners || places[at] >= (uint64_t)table.size)
+            return NULL;
+        found[owner[at]] += table.floats[places[at]];
+    }
+    return first_made(call);
+}
+
+/* As `reduceat` adds: the first value, and then the pairwise sum of the others. */
+PASS(run_sums, "+di") {
+    const double *values = call->in[0].floats;
+    const int64_t *starts = call->in[1].ints, runs = call->in[1].size;
+    double *restrict found = call->length <= MAX_LENGTH ? made(call, runs, float64) : NULL;
+    if (!found)
+        return NULL;
+    EACH(run, runs) {
+        const int64_t start = starts[run], stop = run + 1 < runs ? starts[run + 1] : call->length;
+        if (start < 0 || stop <= start || stop > call->length)
+            return NULL;
+        found[run] = values[start] + pairwise(values + start + 1, stop - start - 1);
+    }
     return first_made(call);
 }
 
@@ -488,7 +540,16 @@ WIDE static int rank_runs(const Run *runs, Py_ssize_t reports, const double *giv
     int64_t has_nan = 0;
     EACH(report, reports) {
         const Run run = runs[report];
-        EACH(at, run.size) values[at] = given[run.start + at], has_nan |= values[at] != values[at];
+        int64_t zeros = 0, ones = 0;
+        EACH(at, run.size) {
+            const double value = values[at] = given[run.start + at];
+            has_nan |= value != value, zeros += value == 0, ones += value == 1;
+        }
+        if (run.size && zeros + ones == run.size) { /* passes and failures need no comparing */
+            const double of_zero = (double)-ones / run.size, of_one = (double)zeros / run.size;
+            EACH(at, run.size) found[run.start + at] = values[at] == 0 ? of_zero : of_one;
+            continue;
+        }
         for (int32_t first = 0; first < run.size; first += LANES) {
             int64_t lead[LANES] = {0};
             EACH(at, run.size) {
@@ -588,15 +649,16 @@ PASS(row_moments, "+dn") {
 static PyMethodDef methods[] = {
     METHOD(count), METHOD(most), METHOD(total), METHOD(dot), METHOD(sum_by), METHOD(product_by), METHOD(max_by),
     METHOD(picked), METHOD(fade), METHOD(ranked), METHOD(weighed), METHOD(moments), METHOD(order_within),
-    METHOD(parts_of), METHOD(ranks), METHOD(searched), METHOD(row_moments), {NULL},
+    METHOD(parts_of), METHOD(ranks), METHOD(searched), METHOD(row_moments), METHOD(marked), METHOD(sum_picked),
+    METHOD(run_sums), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_passes", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__passes(void) {
     PyObject *numpy = PyImport_ImportModule("numpy");
-    PyObject **objects[] = {&empty, &float64, &int64, &uint64, &boolean, &ndarray};
-    const char *names[] = {"empty", "float64", "int64", "uint64", "bool_", "ndarray"};
-    EACH(at, 6) if (!numpy || !(*objects[at] = PyObject_GetAttrString(numpy, names[at]))) return NULL;
+    PyObject **objects[] = {&empty, &float64, &int64, &uint64, &boolean, &ndarray, &float32};
+    const char *names[] = {"empty", "float64", "int64", "uint64", "bool_", "ndarray", "float32"};
+    EACH(at, 7) if (!numpy || !(*objects[at] = PyObject_GetAttrString(numpy, names[at]))) return NULL;
     Py_DECREF(numpy);
     PyObject *math = PyImport_ImportModule("math");
     if (!math || !(fsum = PyObject_GetAttrString(math, "fsum")))

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.pooling.kaplan_meier import lasts, length_keys
-from clippool.pooling.passes import parts_of, picked, sum_by
+from clippool.pooling.passes import parts_of, picked, picked_flags, sum_by
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count, total
 from clippool.pooling.stand_ins import StandIns
 
@@ -38,13 +38,13 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
     timed, runners, reports = stand_ins.timed, stand_ins.rollouts.runners, stand_ins.rollouts.reports
     part, of_part = timed.report, runners.of_report[reports.rows]  # a part is one worker's, of one report
     if count(runners.is_shared):
-        runner = runners.of_slot.take(timed.slot)
+        runner = picked(runners.of_slot, timed.slot)
         if count(is_whole := timed.slot < 0):
             runner = np.where(is_whole, of_part[part], runner)
         slots = stand_ins.rollouts.slots
         if isinstance(slots.shared, slice) and len(runner) == len(slots.report) and not count(is_whole):
             part, _, of_part, size = slots.crews.parts  # of the same rollouts, in another order
-            part = part.take(timed.slot)
+            part = picked(part, timed.slot)
         else:
             part, _, of_part, size = parts_of(timed.report, runner)
     else:
@@ -54,7 +54,7 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
         """The sum of these rollouts' shares of their parts. A part weighs 1, or its size up to `MAX_SAY`."""
         if not count(among):
             return np.zeros(runners.count)
-        hit = np.sort(part.compress(among))
+        hit = np.sort(part.compress(among).astype(np.int32)).astype(np.int64)
         ends = lasts(hit)
         rollouts, hit = ends - np.append(-1, ends[:-1]), hit[ends]
         shares = rollouts * (np.minimum(size[hit], MAX_SAY) if weighs_size else 1) / size[hit]
@@ -85,7 +85,7 @@ def clocks_of(stand_ins: StandIns) -> Clocks:
         is_false |= are_many & _outnumber(stand_ins, runner, are_many)
     may_be_false |= censored + MAX_SAY + 0.001 > limit
     accused = is_false & (sent >= MIN_GROUP) & (own_rate > 0)
-    return Clocks(picked(is_false, runner), picked(may_be_false, runner), accused.nonzero()[0])
+    return Clocks(picked_flags(is_false, runner), picked_flags(may_be_false, runner), accused.nonzero()[0])
 
 
 def _outnumber(stand_ins: StandIns, runner: Ints, suspects: Mask) -> Mask:

@@ -80,6 +80,29 @@ def picked(table: Any, places: Ints) -> Any:
     return table.take(places)
 
 
+def picked_flags(table: Any, places: Ints) -> Any:
+    """Most flags are the same for all."""
+    found = count(table)
+    return np.full(len(places), found > 0) if found in (0, len(table)) else picked(table, places)
+
+
+@_native
+def marked(places: Ints, size: int) -> NDArray[np.bool_]:
+    found = np.zeros(size, bool)
+    found[places] = True
+    return found
+
+
+@_native
+def sum_picked(owner: Ints, table: Floats, places: Ints, owners: int) -> Floats:
+    return np.bincount(owner, table.take(places), owners)
+
+
+@_native
+def run_sums(values: Floats, starts: Ints) -> Floats:
+    return np.add.reduceat(values, starts)
+
+
 @_native
 def fade(value: Floats, start: Floats, end: float) -> Floats:
     """1 up to `start`, 0 from `end` times `start`, and linear between."""

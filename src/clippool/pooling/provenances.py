@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from clippool.model.causes import SUSPICIONS, Cause
 from clippool.model.provenance import EVERY_ROLLOUT, Provenance, source_key
 from clippool.model.spans import Ints, take_spans
+from clippool.pooling.passes import marked
 
 NOBODY = -1  # in place of a worker
 LOST = np.dtype(  # a `LostDraw`
@@ -68,9 +69,7 @@ class Provenances(NamedTuple):
 
     def used(self, workers: NDArray[Any]) -> Ints:
         """The distinct places among these, in order, and without NOBODY."""
-        is_used = np.zeros(len(self.names) + 1, bool)
-        is_used[workers] = True
-        return is_used[:-1].nonzero()[0]
+        return marked(workers, len(self.names) + 1)[:-1].nonzero()[0]
 
     def fingerprint(self) -> int:
         """It changes with anything that they say, and not with the order of `names`."""

@@ -13,7 +13,7 @@ from clippool.model.spec import Assignment, Weighting, key_of
 from clippool.pooling.passes import Floats as Floats
 from clippool.pooling.passes import Ints as Ints
 from clippool.pooling.passes import count as count
-from clippool.pooling.passes import max_by, picked, ranked, sum_by
+from clippool.pooling.passes import max_by, picked, ranked, run_sums, sum_by
 from clippool.pooling.passes import most as most
 from clippool.pooling.passes import total as total
 
@@ -96,7 +96,7 @@ class Groups:
         return by_group.repeat(self.counts) if self.several else by_group
 
     def sum(self, values: Floats) -> Floats:
-        return float(total(values)) if self._starts is None else np.add.reduceat(values, self._starts)
+        return float(total(values)) if self._starts is None else run_sums(values, self._starts)
 
     def max(self, values: Floats) -> Floats:
         return most(values) if self._starts is None else np.maximum.reduceat(values, self._starts)

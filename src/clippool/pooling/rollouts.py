@@ -8,7 +8,7 @@ import numpy as np
 
 from clippool.model.provenance import source_key
 from clippool.pooling.draws import Draws, values_of
-from clippool.pooling.passes import Keys, max_by, picked, sum_by
+from clippool.pooling.passes import Keys, max_by, picked, ranked, sum_by
 from clippool.pooling.provenances import NOBODY
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, Reports, Workers, count, most
 from clippool.pooling.survey import largest, ordered
@@ -31,7 +31,7 @@ class Runners:
         self._draws, self.is_shared = draws, (sizes == draws.slots) & (sizes > 0)
         self._others = given.used(values_of(given.others, self.is_shared))
         keys = np.append(workers.keys, given.keys.take(self._others))
-        self.keys, number = np.unique(keys, return_inverse=True)
+        self.keys, number = ranked(keys) if count(keys) == len(keys) else np.unique(keys, return_inverse=True)
         self.count, self.is_named = len(self.keys), self.keys != 0
         self.of_worker = number[: len(workers.keys)]  # for each of the job's `Workers`
         self.of_report = self.of_worker[workers.of_report]
@@ -130,7 +130,7 @@ class Rollouts:
 
     def report_of(self, slot: Ints) -> Ints:
         """Each slot's report, or -1 if that has no score for the metric."""
-        return self.slots.report_of[slot]
+        return picked(self.slots.report_of, slot)
 
     @cached_property
     def by_slot(self) -> tuple[Floats, Mask]:

@@ -25,7 +25,7 @@ from clippool.pooling.shifts import Shifts
 from clippool.pooling.survey import HERE, LENIENT, STRICT, Survey
 from clippool.pooling.trust import Judge
 from clippool.pooling.unnamed_losses import lost_by_broken
-from clippool.pooling.within_tasks import Losses, Parts, Shared, WithinTasks, across_job
+from clippool.pooling.within_tasks import Crews, Losses, Shared, WithinTasks, across_job
 
 CONFIRMED, SOME_INFORMATION = 3.0, 0.25  # deviations from the unsuspected workers, and the share that tells
 OWN_SHARE = 0.75  # of the gap between two suspects, by which the guilty one differs from the rest of the job
@@ -133,7 +133,7 @@ def _guilty(rollouts: Rollouts, test: WithinTasks, side: Floats) -> Mask:
 def excused(rollouts: Rollouts, shared: Shared, survey: Survey) -> Mask:
     """The `Workers` whose reports lie off the median mostly because of other workers' rollouts."""
     reports, report = rollouts.reports, shared.report
-    is_other = shared.runner != rollouts.runners.of_report[reports.rows].take(report)
+    is_other = shared.runner != picked(rollouts.runners.of_report[reports.rows], report)
     by_others = rollouts.sum(report, (shared.score - survey.centre) * is_other) / reports.n
     found: Mask = reports.worker_sum((2 * by_others - survey.offset) * np.sign(survey.offset)) > 0
     lean = reports.worker_sum(survey.offset)
@@ -149,9 +149,8 @@ class _Owners(NamedTuple):
     ran_none: Mask  # by report
 
     @classmethod
-    def of(cls, parts: Parts, owner: Ints, runners: int) -> "_Owners":
-        of_rollout, report, runner, sizes = parts
-        own = (runner == owner.take(report)).nonzero()[0]
+    def of(cls, crews: Crews, owner: Ints, runners: int) -> "_Owners":
+        (of_rollout, report, runner, sizes), own = crews.parts, crews.parts_of_owners(owner)
         helped = sum_by(runner, None, runners) - sum_by(runner[own], None, runners)
         spare = MAX_HELPED * np.bincount(owner, minlength=runners) - helped
         return cls(len(of_rollout) - int(sizes[own].sum()), spare, sum_by(report[own], None, len(owner)) == 0)
@@ -170,15 +169,13 @@ class SharedShards:
     ) -> None:
         self.rollouts, self.suspects, self._test, runners = rollouts, suspects, test, rollouts.runners
         self._slot, self.shared = rollouts.slots.shared, rollouts.shared
-        self.owner, self._ran = (
-            runners.of_report[rollouts.reports.rows],
-            rollouts.sum(self.shared.report, None),
-        )
+        self.owner, slots = runners.of_report[rollouts.reports.rows], rollouts.slots
+        self._ran = slots.sizes if slots.shared is slots.scored else rollouts.sum(self.shared.report, None)
         self.is_shared = self._ran > 0
         # Weights by precision are those of whole reports, so a worker is then only a doubt.
         self._reports = count(self.is_shared) * (survey.settings.weighting != "precision")
         if "owners" not in (kept := rollouts.slots.kept):
-            kept["owners"] = _Owners.of(self.shared.crews.parts, self.owner, runners.count)
+            kept["owners"] = _Owners.of(self.shared.crews, self.owner, runners.count)
         self._by_others, spare, ran_none = kept["owners"]
 
         def are_cut(trust: Floats, slack: int) -> Mask:
@@ -360,6 +357,14 @@ class SharedShards:
 
     def worst(self, cost: Floats) -> Floats:
         """By group: the most that the reports cost in all, whose cut rollouts differ on one neighbour."""
+        kept, key = self.rollouts.slots.kept, (self._unsure.tobytes(), self._touchable.tobytes())
+        if key not in kept:
+            kept[key] = self._at_stake()
+        (is_unsure, report, runner), groups = kept[key], self.rollouts.reports.groups
+        return groups.sum(cost * is_unsure) + self._worst_two(report, runner, cost[report])
+
+    def _at_stake(self) -> tuple[Mask, Ints, Ints]:
+        """The reports that unsure workers had a draw in, and the parts of the touchable ones."""
         rollouts, runners = self.rollouts, self.rollouts.runners
         hit, loser = rollouts.report_of(rollouts.draws.in_slots.owner), runners.of_lost
         hit, loser = hit[hit >= 0], loser[hit >= 0]
@@ -370,7 +375,7 @@ class SharedShards:
             is_unsure[hit[is_unnamed]] = True
         (report, runner, _), at = self._touchable_parts, self._touchable[loser].nonzero()[0]
         _, report, runner, _ = parts_of(np.append(report, hit[at]), np.append(runner, loser[at]))
-        return rollouts.reports.groups.sum(cost * is_unsure) + self._worst_two(report, runner, cost[report])
+        return is_unsure, report, runner
 
     def _worst_two(self, report: Ints, runner: Ints, by_part: Floats) -> Floats:
         """By group: the most that the changed report's old and new workers cost, of these parts."""

@@ -19,7 +19,7 @@ import numpy as np
 from clippool.model.censoring import MIN_AGE_S
 from clippool.pooling.correction import Unknown
 from clippool.pooling.kaplan_meier import lasts, length_keys
-from clippool.pooling.passes import order_within, picked, searched
+from clippool.pooling.passes import order_within, picked, picked_flags, searched
 from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, count
 from clippool.pooling.rollouts import Rollouts, places_of
 
@@ -43,7 +43,9 @@ class Timed(NamedTuple):
 
     def only(self, chosen: Mask | Ints) -> "Timed":
         at: Any = chosen.nonzero()[0] if chosen.dtype == bool else chosen
-        return Timed._make(picked(column, at) if len(column) else column for column in self)
+        return Timed._make(
+            (picked_flags if own.dtype == bool else picked)(own, at) if len(own) else own for own in self
+        )
 
     def in_order(self) -> "Timed":
         """The censored come first, so that a rollout of the same length ran at least as long."""
@@ -87,7 +89,7 @@ class StandIns:
     def _with_residuals(self, timed: Timed) -> Timed:
         if not len(scores := self.rollouts.by_slot[0]):
             return timed._replace(residual=np.zeros(len(timed.slot)))
-        residual = scores.take(timed.slot)
+        residual = picked(scores, timed.slot)
         residual -= picked(self.rollouts.reports.x, timed.report)
         if count(timed.has_score) < len(residual):
             residual *= timed.has_score

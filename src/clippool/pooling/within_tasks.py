@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.pooling.passes import parts_of, picked, ranks, sum_by
+from clippool.pooling.passes import parts_of, picked, ranks, sum_by, sum_picked
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, total
 
 LOG_ODDS = 5.5  # against any suspect in an honest job, which then happens about once in 1,000
@@ -44,6 +44,13 @@ class Crews:
 
     def __init__(self, report: Ints, runner: Ints, seconds: Floats) -> None:
         self.report, self.runner, self.seconds = report, runner, seconds  # NaN where it is not known
+        self._of_owners: Ints | None = None
+
+    def parts_of_owners(self, owner: Ints) -> Ints:
+        """The places of the parts that the reports' own workers ran. `owner` is always the same."""
+        if self._of_owners is None:
+            self._of_owners = (self.parts.runner == picked(owner, self.parts.report)).nonzero()[0]
+        return self._of_owners
 
     @cached_property
     def parts(self) -> Parts:
@@ -103,9 +110,9 @@ class Losses(NamedTuple):
             return cls(0)
         _, report, runner, _ = shared.crews.parts
         ran_none = np.ones(len(n), bool)
-        ran_none[report.compress(runner == owner.take(report))] = False
+        ran_none[report.take(shared.crews.parts_of_owners(owner))] = False
         nearby, in_shards = (
-            sum_by(runner, picked(own, report), runners) + sum_by(owner, own * ran_none, runners)
+            sum_picked(runner, own, report, runners) + sum_by(owner, own * ran_none, runners)
             for own in (lost, n)
         )
         return cls(int(total(lost)), nearby, nearby / np.maximum(in_shards, 1))

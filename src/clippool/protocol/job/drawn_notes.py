@@ -17,6 +17,7 @@ from clippool.protocol.job.notes import Notes
 from clippool.protocol.reports.drawn import texts_of
 from clippool.protocol.reports.draws.table import DrawTable
 from clippool.protocol.reports.failed_draws import FAULTS, errors_in
+from clippool.protocol.reports.scans import kinds_of
 
 MAX_SHOWN_FAILURES = 1_000  # while a job runs, since each read finds them anew
 MAX_SAMPLED_ROLLOUTS = 2_000  # likewise, of those whose errors are counted
@@ -43,14 +44,13 @@ def with_draws(note: Note, draws: Draws, failures: list[Failure], runners: list[
     if len(versions.union(note.task_code)) > 1:  # or else a result names nobody
         for runner in filter(attrgetter("version"), runners):
             task_code[runner.version].append(runner.name)
-    rows = draws.array
-    stage = rows["stage"] * _are_own(rows)
-    ran = np.count_nonzero(stage >= int(Stage.LOST))
-    ran -= np.count_nonzero(stage[np.isnan(rows["seconds"])] == int(Stage.SCORED))
-    ran += np.count_nonzero(rows["seconds"][stage == int(Stage.GRANTED)])
-    ran += np.count_nonzero(rows["cause"][stage == int(Stage.DENIED)] == int(Cause.RETRIED))
+    rows, counts = kinds_of(draws.array)
+    stage, seconds = rows["stage"] * _are_own(rows), rows["seconds"]
+    has_run = (stage >= int(Stage.LOST)) & ~((stage == int(Stage.SCORED)) & np.isnan(seconds))
+    has_run |= (stage == int(Stage.GRANTED)) & (seconds != 0)
+    has_run |= (stage == int(Stage.DENIED)) & (rows["cause"] == int(Cause.RETRIED))
     (both := Notes()).add(note)
-    both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(ran)}))
+    both.add(Note(failures=failures, task_code=task_code, rollouts_run={0: int(counts[has_run].sum())}))
     return replace(both.total(both.failures.listed()), map_ended=note.map_ended)
 
 
@@ -82,7 +82,9 @@ def errors_so_far(table: DrawTable, layout: Layout) -> Errors | None:
 def cut_off_rollouts(draws: Draws) -> NDArray[np.uint32]:
     """Those that were given up with the rest of their shards, since a shard function cannot skip one."""
     keys = [key for key, one in draws.runners.items() if one.runs_shards]
-    rows = draws.array[: len(draws.array) * bool(keys)]
+    if not keys:
+        return np.zeros(0, np.uint32)
+    rows = draws.array
     rows = rows[np.isnan(rows["seconds"]) & (rows["stage"] == int(Stage.SCORED))]
     found: NDArray[np.uint32] = rows["rollout"][np.isin(rows["runner"], np.array(keys, np.uint64))]
     return found

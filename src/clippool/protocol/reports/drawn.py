@@ -14,10 +14,13 @@ from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import IS_SHORT, WAIVES, DrawRows, Draws, Stage, are_withdrawals, text_sizes
 from clippool.model.rows import rounded_seconds
 from clippool.model.spans import Ints
+from clippool.pooling.passes import searched
+from clippool.protocol.reports.scans import up_to_scores
 from clippool.protocol.reports.uris import decoded
 
 # What a draw that is still open is lost to: nothing yet, its job's close, or the close of an earlier job.
 STILL_RUNNING, AT_CLOSE, RESUMED = Cause.NONE, Cause.OVERDUE, Cause.RETRIED
+_LAST_CAUSE = int(max(Cause))
 
 
 class LostRows(NamedTuple):
@@ -41,29 +44,16 @@ class Drawn(NamedTuple):
 
 def drawn_of(rows: DrawRows, open_as: Cause = AT_CLOSE) -> Drawn:
     """Rows after a rollout's first score have no say. That score counts only if no earlier draw is open."""
-    rollout, stage = np.ascontiguousarray(rows["rollout"]), np.ascontiguousarray(rows["stage"])
-    is_scored, is_open, is_lost = (stage == int(one) for one in (Stage.SCORED, Stage.GRANTED, Stage.LOST))
-    if open_as:
-        is_lost |= is_open
-    later = (rollout[1:] == rollout[:-1]).nonzero()[0] + 1
-    is_second = np.diff(later, prepend=-1) != 1
-    seconds = is_second.nonzero()[0].take(is_second.cumsum() - 1)  # for each of the `later` rows
-
-    def follow(are_such: NDArray[np.bool_]) -> Ints:
-        """The rows that come after such a row of their rollout."""
-        before = (is_such := are_such.take(later - 1)).cumsum()
-        found: Ints = later.compress(before > (before - is_such).take(seconds))
-        return found
-
-    after_score, after_open = follow(is_scored), follow(is_open)
-    is_scored[after_score] = is_scored[after_open] = is_lost[after_score] = False
-    lost = is_lost.nonzero()[0]
-    if len(
-        waivers := later[is_scored.take(later) & (rows["suspect"][later] | IS_SHORT == WAIVES | IS_SHORT)]
-    ):
-        waived = np.setdiff1d(rollout.take(waivers), rollout[later[are_withdrawals(rows.take(later))]])
-        lost = lost[~np.isin(rollout.take(lost), waived)]
-    return Drawn(is_scored.nonzero()[0], _lost_rows(rows, lost, open_as))
+    counted, lost = up_to_scores(rows, bool(open_as))
+    if len(lost):
+        # A stand-in is the next score after its rollout's losses.
+        after = counted.take(searched(counted, lost), mode="clip") if len(counted) else counted
+        if len(waivers := after[rows["suspect"][after] | IS_SHORT == WAIVES | IS_SHORT]):
+            rollout = rows["rollout"]
+            is_later = np.append(False, rollout[1:] == rollout[:-1])
+            waived = np.setdiff1d(rollout[waivers], rollout[is_later & are_withdrawals(rows)])
+            lost = lost[~np.isin(rollout[lost], waived)]
+    return Drawn(counted, _lost_rows(rows, lost, open_as))
 
 
 def _lost_rows(rows: DrawRows, places: Ints, open_as: Cause) -> LostRows:
@@ -76,7 +66,7 @@ def _lost_rows(rows: DrawRows, places: Ints, open_as: Cause) -> LostRows:
         cause[is_open], cut_short[is_open] = Cause.UNACCOUNTED, False
         cause[has_run], cut_short[has_run] = open_as, open_as == RESUMED
         cause[is_unheard], age_s[is_unheard] = Cause.PREEMPTED, MIN_AGE_S
-    cause[(cause == 0) | (cause > int(max(Cause)))] = Cause.UNACCOUNTED
+    cause[(cause == 0) | (cause > _LAST_CAUSE)] = Cause.UNACCOUNTED
     suspect = own["suspect"] * (own["suspect"] < len(SUSPICIONS))
     return LostRows(places, own["rollout"].astype(np.intp), cause, age_s, cut_short, suspect)
 

@@ -14,17 +14,20 @@ from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import Draws, Runner
+from clippool.model.draws import DrawRows, Draws, Runner
 from clippool.model.provenance import EVERY_ROLLOUT, source_key
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spans import Ints
 from clippool.model.spec import Spec, key_of
+from clippool.pooling.kaplan_meier import lasts
+from clippool.pooling.passes import marked, picked, searched, sum_by
 from clippool.pooling.provenances import LOST, NOBODY, Provenances, Ragged
 from clippool.protocol.reports.drawn import LostRows, drawn_of
 from clippool.protocol.reports.fold import summaries
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import Failed, have_failed
+from clippool.protocol.reports.scans import Fields, fields_at
 from clippool.protocol.reports.sent_losses import SentLosses
 from clippool.protocol.reports.singles import Flags
 from clippool.protocol.reports.values import CONFLICTING, row_dtype
@@ -33,20 +36,6 @@ from clippool.record.ran import Ran
 
 def _keys_of(names: list[str]) -> NDArray[np.uint64]:
     return np.fromiter(map(source_key if "" in names else key_of, names), np.uint64, len(names))
-
-
-def runner_numbers(listed: NDArray[np.uint64], keys: NDArray[np.uint64]) -> Ints:
-    """Each key's place among those. Keys are hashes, so their low bits find most of them in a table."""
-    mask = 2 ** (len(listed).bit_length() + 5) - 1
-    table = np.zeros(mask + 1, np.int32)
-    table[listed.view(np.intp) & mask] = np.arange(len(listed))
-    found: Ints = table.take(keys.view(np.intp) & mask).astype(np.intp)
-    if len(missed := (listed.take(found) != keys).nonzero()[0]):
-        order = listed.argsort()
-        found[missed] = order.take(listed.take(order).searchsorted(keys.take(missed)), mode="clip")
-        if (listed.take(found.take(missed)) != keys.take(missed)).any():
-            raise KeyError("a draw's runner is not listed")
-    return found
 
 
 class Fleet:
@@ -59,8 +48,8 @@ class Fleet:
         if len(set(teams)) > 1:
             self.worker_keys = self.name_keys + np.uint64(3) * np.fromiter(map(key_of, teams), np.uint64)
 
-    def numbers(self, keys: NDArray[np.uint64]) -> Ints:
-        return runner_numbers(self._keys, keys)
+    def fields_at(self, rows: DrawRows, places: Ints) -> Fields:
+        return fields_at(rows, places, self._keys)
 
 
 class DrawnFold:
@@ -72,12 +61,12 @@ class DrawnFold:
     def __init__(self, spec: Spec, draws: Draws, open_as: Cause, only_complete: bool = False) -> None:
         self._spec, self._size, rows = spec, spec.most_rollouts or 1, draws.array
         self._fleet, (counted, lost) = Fleet(draws.runners), drawn_of(rows, open_as)
-        numbers = rows["rollout"][counted].astype(np.intp)
-        sizes = np.diff(numbers.searchsorted(np.arange(spec.shards + 1) * self._size))
+        numbers, ran, seconds = self._fleet.fields_at(rows, counted)
+        sizes = np.full(spec.shards, self._size)
+        if len(numbers) < spec.shards * self._size:
+            sizes = np.diff(searched(numbers, np.arange(spec.shards + 1) * self._size))
         self.partial = ShardSet.of_sorted(((sizes > 0) & (sizes < self._size)).nonzero()[0])
-        ran = self._fleet.numbers(rows["runner"][counted])
-        self._has_counted = np.zeros(len(self._fleet.runners), bool)
-        self._has_counted[ran] = True
+        self._has_counted = sum_by(ran, None, len(self._fleet.runners)) > 0
 
         scores = draws.score_matrix.take(counted, axis=0)
         counts = sizes >= (self._size if only_complete else 1)
@@ -86,7 +75,8 @@ class DrawnFold:
             counts &= np.bincount(numbers // self._size, has_score, spec.shards) > 0
         if sizes[~counts].any():
             kept = counts.repeat(sizes).nonzero()[0]
-            counted, numbers, ran, scores = counted[kept], numbers[kept], ran[kept], scores[kept]
+            counted, numbers, ran = counted[kept], numbers[kept], ran[kept]
+            scores, seconds = scores[kept], seconds[kept]
         self._shards, sizes = counts.nonzero()[0], sizes[counts]
         self._report = counts.cumsum() * counts - 1  # by shard
         starts = sizes.cumsum() - sizes
@@ -103,16 +93,16 @@ class DrawnFold:
 
         self._scores, self._seconds = (
             spread(np.add(scores, 0.0, out=scores), np.nan),
-            spread(rows["seconds"][counted], np.nan),
+            spread(seconds, np.nan),
         )
         self._lost = lost.only(counts.take(lost.rollout // self._size))
-        self._losers = self._fleet.numbers(rows["runner"][self._lost.place])
+        self._losers = self._fleet.fields_at(rows, self._lost.place).runner
         self._owner = charged = self._charged(numbers.take(starts), ran.take(starts))
         workers = self._fleet.worker_keys
-        is_helped = workers.take(ran) != workers.take(charged).repeat(sizes)
-        ran[(~is_helped).nonzero()[0]] = NOBODY
+        by_owner = (picked(workers, ran) == workers.take(charged).repeat(sizes)).nonzero()[0]
+        ran[by_owner] = NOBODY
         self._helpers = spread(ran, NOBODY)
-        self._is_shared = np.logical_or.reduceat(is_helped, starts)
+        self._is_shared = searched(by_owner, starts + sizes) - searched(by_owner, starts) < sizes
         self.rows = self._figures(draws.metrics)
         self.rows["worker"] = self._fleet.name_keys.take(charged)
 
@@ -124,7 +114,7 @@ class DrawnFold:
         lost, report = self._lost, self._report.take(self._lost.rollout // self._size)
         is_censored = (lost.cause == int(Cause.PREEMPTED)) | (lost.cause == int(Cause.SLOW_WORKER))
         at = (is_censored & (lost.age_s > MIN_AGE_S) & (lost.rollout == lowest.take(report))).nonzero()[0]
-        at = at[np.diff(report[at], prepend=-1) != 0]
+        at = at[::-1][lasts(report[at[::-1]])]
         ran_lowest[report[at]] = self._losers[at]
         return ran_lowest
 
@@ -161,8 +151,7 @@ class DrawnFold:
 
     def worker_keys(self) -> bytes:
         """As `sources.worker_keys`."""
-        is_used = np.zeros(len(self._fleet.runners) + 1, bool)
-        is_used[self._helpers] = True
+        is_used = marked(self._helpers.ravel(), len(self._fleet.runners) + 1)
         return distinct(np.append(self._fleet.name_keys[is_used[:-1]], self.rows["worker"])).tobytes()
 
     def provenances(self, failed: Failed) -> Provenances | None:

@@ -11,10 +11,10 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.text_spans import gather_text
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
-from clippool.protocol.reports.drawn_fold import runner_numbers
 from clippool.protocol.reports.draws.sent import has_sent, have_flag, listed_losses
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.reruns import Failed
+from clippool.protocol.reports.scans import fields_at
 from clippool.protocol.reports.sent_losses import are_plain
 from clippool.protocol.reports.summed import without_absent
 from clippool.protocol.reports.values import CONFLICTING, Reports
@@ -52,7 +52,8 @@ def _of_draws(spec: Spec, draws: Draws, end: int) -> RolloutColumns:
     rows["scores"] = draws.score_matrix.take(counted, axis=0).take(_declared(spec), axis=1) + 0.0
     rows["number"], rows["seconds"], rows["generation"] = own["rollout"], own["seconds"], own["generation"]
     rows["attempt"], rows["uri"] = np.minimum(own["draw"], limits.MAX_ATTEMPT), own["uri_bytes"]
-    numbers = runner_numbers(np.fromiter(draws.runners, np.uint64, len(runners)), held["runner"])
+    keys = np.fromiter(draws.runners, np.uint64, len(runners))
+    numbers = fields_at(held, np.arange(len(held)), keys).runner
     rows["sender"], sizes = numbers.take(counted), text_sizes(held)
     uris = gather_text(draws.text, (sizes.cumsum() - sizes).take(counted), own["uri_bytes"])
 

@@ -7,6 +7,7 @@ from typing import cast
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
 from clippool.model.draws import DrawRows, Draws, Stage, are_sent, text_sizes
@@ -17,6 +18,7 @@ from clippool.model.summaries import Blocks
 from clippool.model.text_spans import gather_text
 from clippool.model.traces import ErrorCount, Errors, FailedDraw, Fault, Logs, parts_of
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of, texts_of
+from clippool.protocol.reports.scans import kinds_of
 
 FAULTS = Cause.CRASHED, Cause.ERROR, Cause.TIMEOUT
 MAX_ERRORS = 10
@@ -25,16 +27,22 @@ COMPARED_BYTES = 160  # of what is left of that without its numbers and ids
 MAX_PAGE_DRAWS = 50
 LINES_AT_ONCE = 2_000  # so that other threads get their turns
 
+_IS_FAULT = np.isin(np.arange(256), FAULTS)
 _HAS_DIGIT = re.compile(rb"(?<![\w-])[A-Za-z_-]*\d[\w-]*")
 
 
 def failed_places(rows: DrawRows) -> Ints:
     """A score that a `from_job` inherits keeps its trace, but a lost draw does not."""
-    if not len(at := rows["cause"].nonzero()[0]):
-        return at
-    own = rows.take(at)
-    is_this_jobs = (own["epoch"] > 0) | (own["stage"] == int(Stage.SCORED))
-    return at.compress(np.isin(own["cause"], FAULTS) & is_this_jobs & ~are_sent(own))
+    if not _have_failed(kinds_of(rows).rows).any():
+        return np.zeros(0, np.intp)
+    at = rows["cause"].nonzero()[0]
+    return at.compress(_have_failed(rows.take(at)))
+
+
+def _have_failed(rows: DrawRows) -> NDArray[np.bool_]:
+    is_this_jobs = (rows["epoch"] > 0) | (rows["stage"] == int(Stage.SCORED))
+    found: NDArray[np.bool_] = _IS_FAULT.take(rows["cause"]) & is_this_jobs & ~are_sent(rows)
+    return found
 
 
 def errors_in(draws: Draws, per_shard: int, scores: Callable[[], int], scale: float = 1) -> Errors | None:

@@ -22,6 +22,7 @@ from clippool.model.spec import Spec
 from clippool.model.summaries import Blocks
 from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.drawn_cells import as_cells
+from clippool.protocol.reports.scans import kinds_of
 from clippool.protocol.reports.summed import (
     Counts,
     are_absent,
@@ -40,7 +41,9 @@ _CAUSES: list[Any] = [cause.name.lower() for cause in Cause]
 def has_summaries(spec: Spec, draws: Draws) -> bool:
     if not (spec.task and draws.rows):
         return False
-    return has_blocks(spec) or bool(are_summaries(draws.array).any() or len(_ran_together(spec, draws)))
+    if has_blocks(spec) or are_summaries(kinds_of(draws.array).rows).any():
+        return True
+    return len(_ran_together(spec, draws)) > 0
 
 
 def _ran_together(spec: Spec, draws: Draws) -> Ints:

@@ -48,6 +48,7 @@ from clippool.protocol.reports.names import Names, distinct, distinct_in_parts, 
 from clippool.protocol.reports.outranked import Outranked, Step
 from clippool.protocol.reports.recent_counts import RecentCounts
 from clippool.protocol.reports.redone import paint
+from clippool.protocol.reports.scans import counts_by_shard
 from clippool.protocol.reports.shortfall import Shortfall
 from clippool.protocol.reports.singles import shards_of_cells
 from clippool.protocol.reports.summed import give_counts
@@ -463,7 +464,7 @@ class Table:
         """Of each shard's rollouts. A whole report counts as all of them."""
         counts: NDArray[np.uint32] = np.zeros(self.shards, np.uint32)
         if self.draws.count:
-            counts = self._by_shard(self.draws.completion().is_complete).sum(axis=1, dtype=np.uint32)
+            counts = counts_by_shard(self.draws.completion().is_complete, self.shards)
         np.putmask(counts, self._own(self.tables._seen), self.layout.per_shard)
         return counts
 

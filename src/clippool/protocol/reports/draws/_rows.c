@@ -23,6 +23,7 @@ enum { STAGE = 7, SHORT = 8, HAS_LATER = 16 };                      /* this and 
 enum { IN_FIRST = 1, LINKED = 2, HAS_SCORE = 4, MAY_BE_SHORT = 8, HAS_LIST = 16 };
 enum { IS_SHORT = 2 };                                              /* as in `model.draws` */
 enum { FIRST = 1, LATER = 2, SENT = 4 };
+enum { LEADS_OPEN = 32, LEADS_FULL = 64, LEADS_SHORT = 128, LEADS = 224 }; /* in a mark, if a later draw leads */
 enum { NO_TEXT, ALL_TEXT, TRACES };
 enum { PLACED, MALFORMED, NO_MEMORY, SKIPPED };
 
@@ -265,6 +266,18 @@ static void store(Rows *self, Cell *cell, const Row *row, const char *scores, co
     self->changes++, self->ends += row->stage != GRANTED, self->caused += row->cause > 0;
 }
 
+/* Kept up as rows come, since later draws lie all over the memory. */
+static void mark_leader(Rows *self, uint32_t rollout) {
+    int marks = self->marks[rollout] & ~LEADS, stage = marks & STAGE, lead = 0;
+    uint32_t next = marks & HAS_LATER && stage != GRANTED && stage != SCORED ? self->latest[rollout] : 0;
+    for (; next; next = link_at(self, next)->next) {
+        const Cell *cell = (const Cell *)(link_at(self, next) + 1);
+        if (cell->stage == GRANTED || cell->stage == SCORED)
+            lead = cell->stage == GRANTED ? LEADS_OPEN : is_short(self, cell->scores) || SUMS_TOO_FEW(cell) ? LEADS_SHORT : LEADS_FULL;
+    }
+    self->marks[rollout] = marks | lead;
+}
+
 static void merge(Rows *self, Row row, const char *scores, const char *text) {
     Cell *cell = find(self, row.rollout, row.draw, 1);
     if (row.stage == GRANTED)
@@ -286,6 +299,7 @@ static void merge(Rows *self, Row row, const char *scores, const char *text) {
         self->marks[row.rollout] =
             (self->marks[row.rollout] & HAS_LATER) | row.stage |
             (row.stage == SCORED && (is_short(self, scores) || SUMS_TOO_FEW(&row)) ? SHORT : 0);
+    mark_leader(self, row.rollout);
     self->top_epoch = row.epoch > self->top_epoch ? row.epoch : self->top_epoch;
 }
 
@@ -776,25 +790,21 @@ static PyObject *bytes_of(const Rows *self, const void *data, size_t size) {
     return PyBytes_FromStringAndSize(self->count ? data : "", self->count ? size : 0);
 }
 
-static PyObject *get_marks(Rows *self, PyObject *none) { return bytes_of(self, self->marks, self->rollouts); }
-
-static PyObject *leading_marks(Rows *self, PyObject *none) {
-    if (!self->count || !self->latest)
-        return get_marks(self, NULL);
-    PyObject *found = PyBytes_FromStringAndSize(NULL, self->rollouts);
-    for (Py_ssize_t rollout = 0; found && rollout < self->rollouts; rollout++) {
-        int marks = self->marks[rollout], stage = marks & STAGE;
-        prefetch_later(self, rollout + 2 * BLOCK);
-        uint32_t next = marks & HAS_LATER && stage != GRANTED && stage != SCORED ? self->latest[rollout] : 0;
-        for (; next; next = link_at(self, next)->next) {
-            const Cell *cell = (const Cell *)(link_at(self, next) + 1);
-            if (cell->stage == GRANTED || cell->stage == SCORED)
-                marks = cell->stage | (cell->stage == SCORED && (is_short(self, cell->scores) || SUMS_TOO_FEW(cell)) ? SHORT : 0);
-        }
-        PyBytes_AS_STRING(found)[rollout] = marks & ~HAS_LATER;
+static PyObject *marks_with(Rows *self, int is_leading) {
+    PyObject *found = bytes_of(self, NULL, self->rollouts);
+    if (!found || !self->count)
+        return found;
+    const uint8_t *restrict marks = self->marks;
+    uint8_t *restrict out = (uint8_t *)PyBytes_AS_STRING(found);
+    for (Py_ssize_t at = 0, end = self->rollouts; at < end; at++) {
+        const uint8_t own = marks[at], later = own & LEADS_OPEN ? GRANTED : own & LEADS_SHORT ? SCORED | SHORT : SCORED;
+        out[at] = !is_leading ? own & ~LEADS : own & LEADS ? later : own & ~HAS_LATER;
     }
     return found;
 }
+
+static PyObject *get_marks(Rows *self, PyObject *none) { return marks_with(self, 0); }
+static PyObject *leading_marks(Rows *self, PyObject *none) { return marks_with(self, 1); }
 
 typedef struct {
     const char *keys; /* uint64, ascending */

@@ -32,6 +32,7 @@ from clippool.model.spans import Ints
 from clippool.model.text_spans import gather_text
 from clippool.protocol.reports.draws._rows import Rows as HeldRows
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.scans import kinds_of
 from clippool.protocol.reports.uris import sizes_of, tags_for, tags_of
 from clippool.protocol.reports.values import CONFLICTING, Reports, row_dtype
 
@@ -224,7 +225,7 @@ def _sources(layout: Layout, draws: Draws, places: Ints, packed: Rows) -> dict[i
 
 
 def has_sent(draws: Draws) -> bool:
-    return bool(draws.rows) and bool(are_sent(draws.array).any())
+    return bool(draws.rows) and bool(are_sent(kinds_of(draws.array).rows).any())
 
 
 def only(draws: Draws, are_kept: Flags) -> Draws:
