@@ -10,7 +10,6 @@ import argparse
 import asyncio
 import gc
 import logging
-import mmap
 import multiprocessing
 import os
 import shutil
@@ -22,13 +21,12 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-import numpy as np
 import psutil
 import uvloop
 
 import clippool
 from benchmarks.peak_rate import faults, table
-from benchmarks.peak_rate.fleet import BIN_S, COUNTED, Fleet
+from benchmarks.peak_rate.fleet import Board, Fleet
 from benchmarks.peak_rate.team import Team
 from clippool.dispatch.places import Places
 from clippool.node.local import LocalCluster
@@ -37,7 +35,6 @@ from clippool.protocol.placement.partitions import node_of
 from clippool.simulate.chaos.sandbox import Sandbox
 from clippool.simulate.processes import allow_many_connections
 
-MOST_S = 3600
 OPTIONS = {
     "tasks": (1, "which share the workers and the jobs evenly"),
     "workers": (1000, ""),
@@ -91,19 +88,17 @@ def start_site(options, stack):
 
 
 def start_fleet(options, tasks, stack):
-    """Returns its processes, the counts of each, and the Unix time at which those begin."""
-    parts = min(max(len(os.sched_getaffinity(0)) - 1, 1), options.workers)
-    shape, zero_s = (parts, int(MOST_S / BIN_S), len(COUNTED)), time.time()
-    counts = np.frombuffer(mmap.mmap(-1, 4 * int(np.prod(shape))), np.int32).reshape(shape)
+    """Returns its processes and their board."""
+    board = Board(parts := min(max(len(os.sched_getaffinity(0)) - 1, 1), options.workers))
     names = [(f"w{at}", tasks[at % len(tasks)], f"z{at % 3}") for at in range(options.workers)]
     processes = []
     for part in range(parts):
-        arguments = names[part::parts], options.slots, options.mean_s, counts[part], zero_s
+        arguments = names[part::parts], options.slots, options.mean_s, board, part
         process = multiprocessing.get_context("fork").Process(target=run_fleet, args=arguments)
         process.start()
         stack.callback(process.kill)
         processes.append(process)
-    return processes, counts, zero_s
+    return processes, board
 
 
 def used(cluster, processes):
@@ -120,7 +115,8 @@ def used(cluster, processes):
 
 async def measure(options, site, tasks, processes):
     loop, cluster, marks = asyncio.get_running_loop(), site.cluster, SimpleNamespace(fault=None)
-    jobs = options.jobs or 3 * options.workers * options.slots // options.rollouts
+    slots = options.workers * options.slots * (faults.SURGE if options.fault == "surge" else 1)
+    jobs = options.jobs or 3 * slots // options.rollouts
     jobs, places = max(jobs, 3 * len(tasks)), Places(list(reducers_of(cluster.config.nodes)), 0)
 
     def cause_fault():
@@ -170,13 +166,13 @@ def main():
         os.environ.update(site.cluster.env())
         if options.load_cpus:
             os.sched_setaffinity(0, cpus_in(options.load_cpus))
-        processes, counts, zero_s = start_fleet(options, tasks, stack)
+        processes, site.board = start_fleet(options, tasks, stack)
         team, marks = uvloop.run(measure(options, site, tasks, processes))
         if not all(process.is_alive() for process in processes):
             sys.exit("a process of the fleet has failed")
         for process in processes:
             process.kill()
-        table.show(options, marks, counts, zero_s)
+        table.show(options, marks, site.board, team.final)
         read = team.audit()
     print(
         f"{len(team.final):,} results were checked, {read:,} of them rollout by rollout, and "

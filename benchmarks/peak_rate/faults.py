@@ -4,6 +4,7 @@ import subprocess
 import time
 
 SLOW_SYNC_S, STARVED_SHARE, STARVED_PERIOD_S, MOVE_EVERY_S = 0.25, 0.1, 0.1, 3.0
+SURGE = 7  # times the slots. That is five times capacity, for a fleet that used 70% of it
 SLOW_SYNC = """
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -53,13 +54,23 @@ def cut_outward(site, name, for_s):
     site.sandbox.heal()
 
 
-def starve(site, name, for_s):
+def starve(site, name, for_s, *others):
     until = time.monotonic() + for_s
     while time.monotonic() < until:
-        site.cluster.pause(name)
+        site.cluster.pause(name, *others)
         yield (1 - STARVED_SHARE) * STARVED_PERIOD_S
-        site.cluster.resume(name)
+        site.cluster.resume(name, *others)
         yield STARVED_SHARE * STARVED_PERIOD_S
+
+
+def starve_all(site, name, for_s):
+    return starve(site, name, for_s, *set(site.cluster.names) - {name})
+
+
+def surge(site, _, for_s):
+    site.board.surge[0] = SURGE
+    yield for_s
+    site.board.surge[0] = 1
 
 
 def slow_disk(site, name, for_s):
@@ -77,5 +88,16 @@ def keep_moving(site, name, for_s):
 
 FAULTS = {
     fault.__name__.replace("_", "-"): fault
-    for fault in (kill, restart_all, pause, cut_inward, cut_outward, starve, slow_disk, keep_moving)
+    for fault in (
+        kill,
+        restart_all,
+        pause,
+        cut_inward,
+        cut_outward,
+        starve,
+        starve_all,
+        slow_disk,
+        keep_moving,
+        surge,
+    )
 }

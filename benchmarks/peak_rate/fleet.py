@@ -5,6 +5,7 @@ slot stands idle for half a tick between two rollouts.
 """
 
 import asyncio
+import mmap
 import secrets
 import time
 from functools import partial
@@ -17,9 +18,9 @@ from clippool.client.transport.address import Access
 from clippool.scheduler.columns import grouped, ranks
 from clippool.wire import fleet
 from clippool.wire.fleet import ANSWER, BRIEF, FRAME, Brief, Do, Happened, Hello
-from clippool.wire.work import WorkerInfo
+from clippool.wire.work import MAX_SLOTS, WorkerInfo
 
-TICK_S, BIN_S = 0.01, 0.1
+TICK_S, BIN_S, MAX_RUN_S, MAX_JOBS = 0.01, 0.1, 3600, 2**20
 STARTS, SAVES, FRAMES, SESSIONS, LATE_MS = COUNTED = range(5)  # in each bin of time
 FREE, WAITING, RUNNING, ENDED = range(4)
 EVENT, HELD, ORDER = (np.dtype(layout.fields) for layout in (fleet.EVENT, fleet.HELD, fleet.ORDER))
@@ -60,6 +61,21 @@ def uris_of(keys):
     return uris.tobytes()
 
 
+def _shared(kind, *shape):
+    return np.frombuffer(mmap.mmap(-1, np.dtype(kind).itemsize * int(np.prod(shape))), kind).reshape(shape)
+
+
+class Board:
+    """What the fleet's processes share with the one that forked them."""
+
+    def __init__(self, parts):
+        self.zero_s = time.time()  # when the first bin begins
+        self.counts = _shared(np.int32, parts, round(MAX_RUN_S / BIN_S), len(COUNTED))
+        self.ended_s = _shared(float, MAX_JOBS)  # by job: when its last rollout ended
+        self.surge = _shared(np.int32, 1)  # multiplies each worker's slots
+        self.surge[0] = 1
+
+
 class Member:
     """One worker's connection and session."""
 
@@ -73,10 +89,10 @@ class Member:
 class Fleet:
     """A seat's row is its number times the workers, plus its worker. A job's id ends with its number."""
 
-    def __init__(self, names, slots, mean_s, counts, zero_s):
-        """`names` has each worker's name, task and zone. `counts` has bins from the Unix time `zero_s`."""
+    def __init__(self, names, slots, mean_s, board, part):
+        """`names` has each worker's name, task and zone."""
         access, self._random = Access.of(None, None, None), np.random.default_rng()
-        self._slots, self._mean_s, self._counts, self._zero_s = slots, mean_s, counts, zero_s
+        self._usual_slots, self._mean_s, self._board, self._counts = slots, mean_s, board, board.counts[part]
         self._members = [
             Member(
                 access,
@@ -151,8 +167,10 @@ class Fleet:
         return phase_s + (np.floor((now - phase_s) / beat_s) + 1) * beat_s
 
     def _tick(self, now):
-        self._bin = self._counts[min(int((time.time() - self._zero_s) / BIN_S), len(self._counts) - 1)]
+        self._bin = self._counts[min(int((time.time() - self._board.zero_s) / BIN_S), len(self._counts) - 1)]
+        self._slots = min(self._usual_slots * self._board.surge.item(), MAX_SLOTS)
         ended = (self.due_at <= now).nonzero()[0]
+        self._board.ended_s[self.number[ended] % MAX_JOBS] = time.time()
         self._end(ended, Happened.SCORED, self.due_at[ended])
         if self._orders:
             self._obey(now)
@@ -221,7 +239,7 @@ class Fleet:
         self.began_at[rows] = now
         lengths_s = self._mean_s * self._random.uniform(0.5, 1.5, len(rows))
         is_first = (
-            self._begun[workers[places]] < self._slots
+            self._begun[workers[places]] < self._usual_slots
         )  # these are cut short, or all would end in waves
         lengths_s[is_first] *= self._random.random(np.count_nonzero(is_first))
         self.due_at[rows] = now + lengths_s

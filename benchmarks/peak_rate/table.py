@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.peak_rate.fleet import BIN_S, FRAMES, LATE_MS, SAVES, SESSIONS, STARTS
+from benchmarks.peak_rate.fleet import BIN_S, FRAMES, LATE_MS, MAX_JOBS, SAVES, SESSIONS, STARTS
 
-NORMAL_SHARE, STALLED_SHARE, WINDOW_S = 0.9, 0.5, 1.0
+NORMAL_SHARE, STALLED_SHARE, WINDOW_S, SETTLED_S = 0.9, 0.5, 1.0, 10
 
 
 class Used(NamedTuple):
@@ -27,7 +27,19 @@ def back_after_s(starts, normal):
     return BIN_S * (last_low + later[0]) if len(later) else None
 
 
-def show(options, marks, counts, zero_s):
+def show(options, marks, board, finals):
+    """`finals` has each job's number, and when the team held its result."""
+    counts, zero_s = board.counts, board.zero_s
+
+    def show_waits(name, began_s, ended_s):
+        ends = ((board.ended_s[number % MAX_JOBS], held_s) for number, held_s in finals)
+        if waits_s := [held_s - last_s for last_s, held_s in ends if began_s < last_s < ended_s]:
+            usual_s, most_s = np.quantile(waits_s, [0.5, 1])
+            print(
+                f"{name}, {len(waits_s):,} results came {usual_s:.2f} s after their last rollouts, "
+                f"and {most_s:.2f} at most"
+            )
+
     def between(began_s, ended_s, column):
         return counts[:, round((began_s - zero_s) / BIN_S) : round((ended_s - zero_s) / BIN_S), column]
 
@@ -63,6 +75,7 @@ def show(options, marks, counts, zero_s):
     )
     seconds = np.arange(zero_s, marks.ended_s - 1)
     print("thousands saved in each second:", *(f"{rate(at, at + 1) / 1000:.0f}" for at in seconds))
+    show_waits("in the hold", *hold)
     if marks.fault:
         (fault_s, healed_s, healthy_s), normal = marks.fault, min(rate(*hold, STARTS), offered)
         print(
@@ -71,6 +84,8 @@ def show(options, marks, counts, zero_s):
             f"Healthy {healthy_s - healed_s:.1f} s later. "
             f"{between(fault_s, marks.ended_s, SESSIONS).sum():,} sessions began"
         )
+        show_waits("in the fault", fault_s, healed_s)
+        show_waits(f"from {SETTLED_S} s after it", healed_s + SETTLED_S, marks.ended_s)
         for name, span in ("it began", (fault_s, healed_s)), ("it ended", (healed_s, marks.ended_s)):
             back_s = back_after_s(between(*span, STARTS).sum(0), normal)
             print(

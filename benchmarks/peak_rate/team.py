@@ -24,7 +24,7 @@ class Team:
             job = await self._submit(task, number)
             self.submitted += 1
             result = await job.result(timeout=DEADLINE_S)
-            self.final.append(time.time())
+            self.final.append((number, time.time()))
             self.redrawn += sum(result.redrawn.values())
             scores = scores_of(key_of(number, np.arange(self._shards * PER_SHARD)))
             is_whole = result.rollouts == len(scores) and abs(result.plain_mean - scores.mean()) < 1e-9
