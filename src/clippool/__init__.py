@@ -40,6 +40,7 @@ if TYPE_CHECKING:
     from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
     from clippool.model.shard import Rollout, Shard, rollout
     from clippool.model.shardset import ShardSet
+    from clippool.model.spend import spend
     from clippool.pooling import pool
 
 __version__ = "0.16.0.dev0"
@@ -79,6 +80,7 @@ __all__ = [
     "read_files",
     "regressed",
     "rollout",
+    "spend",
 ]
 
 _HOMES = {
@@ -91,6 +93,7 @@ _HOMES = {
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
     "ShardSet": "model.shardset",
     "pool": "pooling",
+    "spend": "model.spend",
     **{name: f"analysis.{name}" for name in ("compare", "figures", "gate", "plan", "rank", "regressed")},
     "compare_figures": "analysis.figures",
     "read_files": "formats.evaluations",

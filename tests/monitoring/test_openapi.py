@@ -92,6 +92,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("PUT /v1/jobs/{id}", 409, spec)
     call("POST /v1/reports", 200, {"reports": [report | {"shard": shard} for shard in (0, 1, 3, 9)]})
     call("POST /v1/jobs/{id}/failures", 202, {"shard": 2, "error": "no sandbox"})
+    call("POST /v1/jobs/{id}/spent", 200, {"meter": "m", "spent": {"tokens": 7}})
     call("GET /v1/jobs/{id}", 200)
     call("GET /v1/jobs/{id}/reports", 409)
     call("GET /v1/jobs/{id}/peek", 200)

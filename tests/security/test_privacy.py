@@ -55,6 +55,7 @@ def test_no_call_tells_another_team_of_a_job(lab, tokens, red, is_closed):
         ("POST", f"/v1/jobs/{job.id}/cancel"),
         ("POST", f"/v1/jobs/{job.id}/share", {"teams": ["blue"]}),
         ("POST", f"/v1/jobs/{job.id}/failures", {"shard": 0, "error": "no"}),
+        ("POST", f"/v1/jobs/{job.id}/spent", {"meter": "m", "spent": {"tokens": 7}}),
         ("PUT", f"/v1/jobs/{new_id()}", SPEC | {"from_job": job.id}),
         ("PUT", f"/v1/jobs/{new_id()}", SPEC | {"stop": {"baseline": job.id}}),
     ]

@@ -39,6 +39,8 @@ _HISTORY = {
     "convicted_workers",
     "unvouched_workers",
     "rollouts_run",
+    "spent",
+    "unmetered_draws",
     "earlier_results",
     "partial",
     "interrupted",

@@ -49,6 +49,8 @@ def verify(job_id: JobId, as_json: AsJson = False) -> None:
         print(f"{job.id}: the result DOES NOT MATCH its {reports}")
         rows = ((one.field, _shown(one.stored), _shown(one.recomputed)) for one in verdict.mismatches)
         render.print_table(("FIELD", "STORED", "RECOMPUTED"), rows)
+    for _, spent in render.spent_fields(job.result) if job.result and not as_json else ():
+        print(f"It spent {spent}. That is its workers' word, which its reports cannot confirm.")
     if verdict.outdated and not as_json:
         print("\nToday's estimator does not bear out these figures. Pool the job again, with from_job.")
         rows = ((one.field, _shown(one.stored), _shown(one.recomputed)) for one in verdict.outdated)

@@ -138,6 +138,10 @@ def submit(
     group_needs: Annotated[
         list[str] | None, _option("The same for one group, such as vision=gpu. Repeat it.", "GROUP=NAME")
     ] = None,
+    budget: Annotated[
+        list[str] | None,
+        _option("Start nothing once so much is spent, such as dollars=50. Repeat it.", "UNIT=N"),
+    ] = None,
     max_attempts: Annotated[int | None, _option("Failures before a rollout is given up.", "N")] = None,
     seeded: Annotated[
         bool, typer.Option("--seeded", help="A rollout gives the same score whenever it runs.")
@@ -221,6 +225,7 @@ def submit(
         "score_on_error": score_on_error,
         "cleanup_s": cleanup_s,
         "max_running": max_running,
+        "budget": _budget_in(budget) if budget else None,
         "limits": limit or None,
         "without_workers": without_worker or None,
         "without_shards": shards_in(",".join(without_shards), "--without-shards") if without_shards else None,
@@ -253,6 +258,13 @@ def _needs_by_group(pairs: list[str]) -> dict[str, list[str]]:
             raise typer.BadParameter(f"{pair!r} is not GROUP=NAME", param_hint="--group-needs")
         needs.setdefault(group, []).append(need)
     return needs
+
+
+def _budget_in(pairs: list[str]) -> dict[str, float]:
+    try:
+        return {unit: float(amount) for unit, amount in (pair.split("=") for pair in pairs)}
+    except ValueError:
+        raise typer.BadParameter("it takes UNIT=N, such as dollars=50", param_hint="--budget") from None
 
 
 def status(job_id: JobId, as_json: AsJson = False) -> None:

@@ -25,6 +25,7 @@ _CLOSED_BY = {
     "deadline": "the deadline passed",
     "cancelled": "it was cancelled",
     "stopped": "it met its goal",
+    "budget": "its budget was spent",
 }
 
 Fields = list[tuple[str, str]]
@@ -177,6 +178,15 @@ def _estimate_fields(result: Result) -> Fields:
     return fields
 
 
+def spent_fields(of: Result | Progress) -> Fields:
+    if not of.spent:
+        return []
+    text = ", ".join(f"{amount:,.12g} {unit}" for unit, amount in of.spent.items())
+    if isinstance(of, Result) and of.unmetered_draws:
+        text += f"  (and what {count(of.unmetered_draws, 'draw')} had not told of when cut off)"
+    return [("spent", text)]
+
+
 def _flag_fields(result: Result) -> Fields:
     """The first metric's flags, and then each other metric's, under its name."""
     others = [(f"  (in {name})", metric.flags) for name, metric in list(result.metrics.items())[1:]]
@@ -263,7 +273,7 @@ def print_result(
     if result.short:
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
     fields += _worker_fields(result) + _failure_fields(result.failures, result.failed_shards)
-    fields += _error_fields(result)
+    fields += _error_fields(result) + spent_fields(result)
     if result.closed_by:
         why = "it was open in a restored backup" if result.interrupted else _CLOSED_BY[result.closed_by]
         fields.append(("closed", f"{result.closed_at}  ({why})"))
@@ -297,7 +307,7 @@ def _progress_fields(job: Job, progress: Progress) -> Fields:
         fields.append(("partial", f"{shard_list(progress.partial)}  (some of their rollouts are in)"))
     if progress.short:
         fields.append(("short", f"{shard_list(progress.short)}  (`clippool redo` runs them again)"))
-    fields += _failure_fields(progress.failures) + _error_fields(progress)
+    fields += _failure_fields(progress.failures) + _error_fields(progress) + spent_fields(progress)
     if progress.workers is not None:
         start_one = f"none: start one with `clippool worker --task {job.spec.task}`"
         fields.append(("workers", f"{progress.workers:,}" if progress.workers else start_one))
@@ -321,7 +331,8 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
         print_result(job.result, title, goal=job.spec.stop, has_task=bool(job.spec.task))
         if job.status == "incomplete":
             print(f"A final result needs {percent(job.spec.min_coverage)} coverage.", end=" ")
-            print(f"To run only the missing shards: clippool submit NEW --from {job.id}")
+            more = " --budget UNIT=MORE" * (job.result.closed_by == "budget")
+            print(f"To run only the missing shards: clippool submit NEW --from {job.id}{more}")
             if job.result.partial:
                 print("It keeps the single rollouts that are in, and wants only the others.")
             elif job.result.short or job.result.unscored:

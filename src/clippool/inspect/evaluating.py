@@ -7,7 +7,7 @@ from typing import Any
 import anyio.lowlevel
 import inspect_ai
 from inspect_ai.dataset import Sample
-from inspect_ai.hooks import Hooks, SampleAttemptStart, SampleEnd, SampleInit, hooks
+from inspect_ai.hooks import Hooks, ModelUsageData, SampleAttemptStart, SampleEnd, SampleInit, hooks
 from inspect_ai.log import EvalLog, EvalSample, EvalSpec
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import SampleScore
@@ -18,6 +18,8 @@ from inspect_ai.util import EarlyStop, EarlyStopping
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run, before_cleanup
 from clippool.inspect.plan import NO_SELECTION
+from clippool.inspect.usage import amounts_of
+from clippool.model.spending import Amounts
 from clippool.model.stages import UNHEARD, Stages
 
 Stamp = dict[str, Any]
@@ -57,6 +59,9 @@ class _Gate:
     def note_start(self, run: Run) -> None:
         self._at_work.add(run)
         self._stages.note_start()
+
+    def note_spent(self, amounts: Amounts) -> None:
+        self._stages.note_spent(amounts)
 
     def note_scored(self, state: TaskState) -> None:
         self._at_work.discard((str(state.sample_id), state.epoch))
@@ -110,6 +115,9 @@ class _Hooks(Hooks):
 
     async def on_sample_attempt_start(self, data: SampleAttemptStart) -> None:
         _gates[-1].note_start((str(data.summary.id), data.summary.epoch))
+
+    async def on_model_usage(self, data: ModelUsageData) -> None:
+        _gates[-1].note_spent(amounts_of(data.usage))
 
     async def on_sample_end(self, data: SampleEnd) -> None:
         _gates[-1].end(data.sample)

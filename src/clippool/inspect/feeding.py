@@ -13,7 +13,7 @@ import anyio
 from inspect_ai import SampleSource, Task, TaskSource, enqueue_sample, enqueue_task, eval_async
 from inspect_ai._util.file import absolute_file_path
 from inspect_ai.dataset import Sample
-from inspect_ai.hooks import Hooks, RunStart, SampleInit, SampleStart, TaskStart, hooks
+from inspect_ai.hooks import Hooks, ModelUsageData, RunStart, SampleInit, SampleStart, TaskStart, hooks
 from inspect_ai.log import EvalLog, EvalSample
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import Score, Scorer, Target
@@ -21,6 +21,7 @@ from inspect_ai.solver import TaskState
 
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run, before_cleanup
+from clippool.inspect.usage import amounts_of
 from clippool.model.preparing import setting_up
 from clippool.model.shard import Rollout
 from clippool.model.stages import Stages
@@ -144,6 +145,10 @@ class _Feed(SampleSource):
     def note_begun(self, active: ActiveSample) -> None:
         self._running[str(active.sample.id), active.epoch].stages.note_start()
 
+    def note_usage(self, data: ModelUsageData) -> None:
+        """Any of its rollouts will do, since all are of one job."""
+        any(request.stages.note_spent(amounts_of(data.usage)) for request in self._running.values())
+
     def _note_end(self, state: TaskState) -> None:
         """Inspect tells of a sample only once its sandbox has gone, so it is not yet known if it failed."""
         request = self._running[str(state.sample_id), state.epoch]
@@ -198,6 +203,11 @@ class _Hooks(Hooks):
         for feed in _evaluating[0].feeds.values():
             if feed.eval_id == data.eval_id and (active := sample_active()):
                 feed.note_begun(active)
+
+    async def on_model_usage(self, data: ModelUsageData) -> None:
+        for feed in _evaluating[0].feeds.values():
+            if feed.eval_id == data.eval_id:
+                feed.note_usage(data)
 
 
 class Feeder(TaskSource):

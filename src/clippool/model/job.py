@@ -34,6 +34,7 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     partial: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, though they have single rollouts
     deadline_s: float | msgspec.UnsetType = msgspec.UNSET  # in place of the spec's, once it is lengthened
     errors: Errors | msgspec.UnsetType = msgspec.UNSET  # as in a result
+    spent: dict[str, float] | msgspec.UnsetType = msgspec.UNSET  # likewise
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -5,6 +5,7 @@ import msgspec
 from clippool.model import limits
 from clippool.model.job import Failure
 from clippool.model.ranges import Ranges
+from clippool.model.spending import Meters
 
 # By shard: a version, and a checkpoint of release 0.15 or before. See `protocol.job.older_losses`.
 Checkpoints = dict[int, tuple[int, bytes]]
@@ -35,6 +36,8 @@ class Note(msgspec.Struct, frozen=True, omit_defaults=True):
     deadline_s: float = 0  # in place of the spec's, if it is longer. From format 8 on
     versions: list[str] = []  # of its task's code, that its team has allowed beside its first
     is_over: bool = False  # with `map_ended`: its leader awaits nothing more, so no draw is on its way
+    spent: Meters = {}
+    is_over_budget: bool = False  # its leader will start nothing more, and all that ran is saved
 
 
 def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:

@@ -8,7 +8,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.stop import Stop
 from clippool.model.traces import Errors
 
-Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled", "stopped"]
+Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled", "stopped", "budget"]
 DoubtCause = Literal[
     "workers_cut",  # workers unlike the rest were cut, but may have been dealt the hard shards
     "workers_counted",  # workers unlike the rest were counted, as a suite perhaps, but may be broken
@@ -150,3 +150,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     untracked_draws: bool | msgspec.UnsetType = msgspec.UNSET
     task_versions: list[str] | msgspec.UnsetType = msgspec.UNSET  # of the code that workers ran, from 0.16 on
     errors: Errors | msgspec.UnsetType = msgspec.UNSET  # if any draw of `clippool worker` failed
+    # By unit, if any rollout has said: in all its draws, counted or not, and in those of its `from_job`.
+    spent: dict[str, float] | msgspec.UnsetType = msgspec.UNSET
+    # With `spent`, for a job with a task: draws that were cut off, and may have spent more than they told.
+    unmetered_draws: int | msgspec.UnsetType = msgspec.UNSET

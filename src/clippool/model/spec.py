@@ -15,6 +15,7 @@ from clippool.model.named_limits import MAX_JOB_LIMITS, MAX_RUNNING, LimitName
 from clippool.model.placing import Affinity, Needs
 from clippool.model.ranges import Ranges, ids_in
 from clippool.model.sharing import Teams
+from clippool.model.spending import Budget
 from clippool.model.stop import Goal
 
 if TYPE_CHECKING:
@@ -129,6 +130,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     needs: Needs = ()  # what a worker must have, to run any of it
     group_needs: dict[Name, Needs] | None = None  # and what else, to run these groups
     preempts: bool = False  # it may stop its owner's running draws of lower priority
+    budget: Budget | None = None  # by unit. Once any is spent, no more rollouts start
 
 
 _written_assignment = vars(_Fields)["assignment"]

@@ -10,6 +10,11 @@ class Stages:
 
     on_error: Mapping[str, float] | None = None  # the job's `score_on_error`, by metric
     on_timeout: Mapping[str, float] | None = None
+    job_token = 0
+
+    def note_spent(self, amounts: dict[str, float]) -> bool:
+        """Returns whether its worker has been told."""
+        return False
 
     def note_scores_so_far(self, scores: Any) -> None:
         """A time-out from now on gives these, if there are any, in place of the declared ones."""
@@ -34,6 +39,7 @@ def of_caller() -> Stages:
     vars(stages).update(
         on_error=caller.on_error, on_timeout=caller.on_timeout, note_scores_so_far=caller.note_scores_so_far
     )
+    vars(stages).update(note_spent=caller.note_spent)
     return stages
 
 

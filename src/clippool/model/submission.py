@@ -17,7 +17,7 @@ from clippool.model.stop import Goal
 # These fields define what a report measures, so a job must share them with its `from_job`.
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 DECLARED_SCORES = ("score_on_timeout", "score_on_error")
-_WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits")
+_WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits", "budget")
 _PLACING_FIELDS = ("affinity", "needs", "group_needs", "preempts")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
 

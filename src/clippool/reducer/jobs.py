@@ -400,6 +400,8 @@ class Jobs:
             entry = replace(entry, unvouched=sorted(taken.workers.intersection(old.result.unvouched_workers)))
         if old and old.result and old.result.task_versions:
             entry = replace(entry, versions=sorted(task_code))
+        if old and old.result and old.result.spent:
+            entry = replace(entry, spent=old.result.spent, unmetered_draws=old.result.unmetered_draws or 0)
         if taken.has_outdated:
             entry = replace(entry, has_outdated=True)
         if taken.shards != count:

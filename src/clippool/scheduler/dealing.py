@@ -54,7 +54,7 @@ class Dealer:
 
     def deal(self, now: float) -> None:
         state, jobs, workers = self._state, self._state.jobs, self._state.workers
-        if (are_stuck := state.journal.are_stuck(now)).any():
+        if (are_stuck := state.journal.are_stuck(now) | jobs.is_over_budget).any():
             self._withdraw(are_stuck, now)
         if state.runs.count:
             has_slow = (workers.slowness > 1).any()
@@ -262,7 +262,7 @@ class Dealer:
             self.fill(room, (self.supply > 0) & (jobs.priority == highest[jobs.owner]), now)
 
     def _withdraw(self, are_stuck: Array, now: float) -> None:
-        """A job that cannot save must not keep seats from the others. These grants were never sent."""
+        """Of jobs that cannot save, or whose budgets are spent. These grants were never sent."""
         state, draws, rows = self._state, self._state.draws, self._state.unsent()
         rows = rows[are_stuck[draws.job[rows]] & (draws.phase[rows] == OPEN)]
         rows = rows[~state.runs.has_begun[draws.run[rows]]]  # or its generator would have to be replayed

@@ -1,20 +1,23 @@
 """Reads a turn's frames into columns. It trusts no byte, and a bad frame spoils no other."""
 
+import msgspec
 import numpy as np
 
 from clippool.model.limits import MAX_DEADLINE_S, MAX_URI_CHARS
 from clippool.scheduler.columns import Array, cut, fixed, totals, where
 from clippool.scheduler.interface import Messages
 from clippool.wire import fleet
-from clippool.wire.fleet import ALONG, MAX_SEATS, MAX_TRACE_BYTES, Happened
+from clippool.wire.fleet import ALONG, MAX_SEATS, MAX_TRACE_BYTES, Happened, Readings
 from clippool.wire.work import MAX_SLOTS
 
 FRAME, EVENT = np.dtype(fleet.FRAME.fields), np.dtype(fleet.EVENT.fields)
 MAX_CLOCK_S = 1e12
 
+_readings_in = msgspec.msgpack.Decoder(Readings).decode
+
 
 class Frames:
-    """`heads` and `is_valid` are by frame. The other columns are by event."""
+    """`heads`, `is_valid` and `readings` are by frame. The other columns are by event."""
 
     def __init__(self, messages: Messages) -> None:
         sizes, data = messages.sizes, messages.data
@@ -28,8 +31,12 @@ class Frames:
         events, scores, text = (heads[name].astype(np.intp) for name in ("events", "scores", "text_bytes"))
         size = FRAME.itemsize + EVENT.itemsize * events + 8 * scores + text + heads["hello_bytes"]
         self.is_valid &= (
-            (size == sizes) & (abs(heads["clock_s"]) < MAX_CLOCK_S) & (heads["slots"] <= MAX_SLOTS)
+            (size <= sizes) & (abs(heads["clock_s"]) < MAX_CLOCK_S) & (heads["slots"] <= MAX_SLOTS)
         )
+
+        self.readings: dict[int, Readings] = {}
+        if len(at := where(self.is_valid & (size < sizes))):
+            self._read_meters(at, (firsts + size - heads["hello_bytes"]).take(at), (sizes - size).take(at))
 
         events, firsts = events * self.is_valid, firsts + FRAME.itemsize
         told = self.events = np.frombuffer(
@@ -49,6 +56,13 @@ class Frames:
         self.is_valid[frame[~is_sound]] = False
         if text.any():
             self._check_text(scores_at + 8 * scores, text * self.is_valid)
+
+    def _read_meters(self, places: Array, firsts: Array, sizes: Array) -> None:
+        for at, data in zip(places.tolist(), cut(self.data, firsts, sizes), strict=True):
+            try:
+                self.readings[at] = _readings_in(data)
+            except (msgspec.DecodeError, UnicodeDecodeError):
+                self.is_valid[at] = False
 
     def _places(self, firsts: Array, sizes: Array, parts: Array) -> Array:
         """Where each event's part of a section begins. A frame whose parts do not add up is invalid."""

@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_DEADLINE_S
-from clippool.scheduler import limits, pace
+from clippool.scheduler import limits, pace, spending
 from clippool.scheduler.columns import Array, are_first, cut_objects, where
 from clippool.scheduler.frames import Frames
 from clippool.scheduler.state import State
@@ -32,6 +32,8 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     workers.heard_at[heard], workers.listened_s[heard] = now, state.listened_s
     workers.asked_at[heard.compress(~workers.is_unanswered.take(heard))] = now
     workers.slots[heard], workers.is_unanswered[heard] = heads["slots"], True
+    if frames.readings:
+        spending.hear(state, frames.readings, worker)
     ended, last_s = _hear_events(state, frames, worker)
 
     rows, sizes = state.seats.draw.take(state.seats.rows_of(heard)), state.seats.size.take(heard)
@@ -99,6 +101,7 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     draws.uri_bytes[rows], draws.is_along[rows] = events["uri_bytes"], frames.is_along.take(at)
     draws.scores[rows] = cut_objects(frames.data, frames.scores_at.take(at), frames.score_bytes.take(at))
     draws.text[rows] = cut_objects(frames.data, frames.text_at.take(at), frames.text_bytes.take(at))
+    spending.hold_receipts(state, rows)
     if state.limits.count:
         limits.hear(state, np.concatenate([begun, rows[brief[kind[brief] != DENIED]]]), rows)
     state.vacate(rows)

@@ -80,7 +80,7 @@ def _free(state: State) -> Array:
 def own_room(state: State) -> Array:
     """By job: how many more draws may start, but for its named limits."""
     jobs = state.jobs
-    return np.maximum(np.minimum(jobs.max_running, jobs.window) - jobs.busy, 0)
+    return np.maximum(np.minimum(jobs.max_running, jobs.window) - jobs.busy, 0) * ~jobs.is_over_budget
 
 
 def room(state: State) -> Array:
@@ -163,6 +163,8 @@ def allow(state: State, name: str, allowed: int, until: float, per_s: float, per
 def awaited(state: State, job: int, now: float) -> str | None:
     """For `progress.waiting_for`."""
     jobs, limits = state.jobs, state.limits
+    if jobs.is_over_budget[job]:
+        return "its running rollouts to end, since its budget is spent" if jobs.busy[job] else None
     if jobs.busy[job] >= jobs.left[job]:
         return None
     for limit in jobs.limits[job].tolist():

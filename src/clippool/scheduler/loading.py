@@ -23,6 +23,7 @@ from clippool.scheduler import (
     runs,
     scores,
     seeding,
+    spending,
     versions,
 )
 from clippool.scheduler.columns import Array, are_first, where
@@ -62,6 +63,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     limits.describe(state, job, loaded)
     backups.describe(state, job, loaded)
     seeding.describe(state, job, loaded)
+    spending.describe(state, job, loaded)
     group_of = spec.group_index()
     is_fresh = ~loaded.is_done
     is_fresh[loaded.draws.array["rollout"]] = False

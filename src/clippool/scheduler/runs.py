@@ -163,6 +163,7 @@ def tend(state: State, may_move: Array, now: float) -> None:
     worker, job = runs.worker.take(own), runs.job.take(own)
     runs.is_broken[own] |= (
         ((workers.fate > 0) | workers.has_left).take(worker)
+        | state.jobs.is_over_budget.take(job)
         | (workers.slowness.take(worker) > 1) & may_move.take(job)
         | workers.is_linked.take(worker)
         & ~state.eligibility.matrix[workers.kind[worker], state.jobs.audience[job]]

@@ -14,7 +14,7 @@ which come less often as the fleet grows.
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
 | Taking up a job, and taking over its draws | `loading`, `matching` |
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
-| How many run at once | `pace`, `limits` |
+| How many run at once | `pace`, `limits`, `spending` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
 | Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
@@ -50,6 +50,7 @@ from clippool.scheduler import (
     sessions,
     settling,
     slow,
+    spending,
     trials,
     upkeep,
     versions,
@@ -176,6 +177,7 @@ class Scheduler:
     def _sweep(self, now: float) -> None:
         state, dealer = self._state, self._dealer
         waiting = endgame.waiting_grants(state)
+        spending.wind_up(state, waiting)
         dealer.pass_waiting(waiting, now)
         endgame.recall(state, waiting, dealer.supply, now)
         self._swept_at, self._sweep_at = now, now + max(MIN_SWEEP_S, SWEEP_S_PER_DRAW * state.draws.count)

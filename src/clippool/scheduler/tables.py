@@ -156,6 +156,11 @@ class JobTable(Table):
     unconfirmed = column(np.intp)  # so many more must agree before it may race
     races = column(np.intp)  # that it may still begin
 
+    bill = column(object, None)  # `spending.Bill`, once it has spent anything
+    spent_in = column(np.intp)  # the number of its last changes that had some of that
+    is_over_budget = column(bool)
+    is_cut_short = column(bool)  # so the store has been told to close it
+
     runs = column(np.intp)  # that have no row, since its latest `add`
     written = column(np.intp)  # the number of its last changes that had rows
     saved = column(np.intp)

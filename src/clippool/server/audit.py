@@ -33,6 +33,7 @@ class _Shown(msgspec.Struct, omit_defaults=True):
     workers: list[str] = []
     name: str | None = None
     max_running: int | None = None
+    per_s: float | None = None
     deadline_s: float | None = None
     version: str | None = None
     open_jobs: int | None = None

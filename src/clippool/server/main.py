@@ -51,6 +51,7 @@ from clippool.server import (
     quotas,
     reports,
     rollouts,
+    spending,
     supervised,
     tunnels,
     workers,
@@ -128,6 +129,7 @@ def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, Flee
     router.add(jobs.routes(reducer, JobReader(reducer, scheduling.fleet, scheduling.backlog), access))
     router.add(job_tokens.routes(reducer, settings.secret))
     router.add([*map(access.guard, amending.routes(reducer)), *quotas.routes(reducer)])
+    router.add(list(map(access.guard, spending.routes(reducer))))
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
     fleet = FleetPort(scheduling.gate, router)
     router.add([*workers.routes(scheduling, reducer, access), *tunnels.routes(reducer, fleet)])

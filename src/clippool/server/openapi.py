@@ -25,6 +25,7 @@ from clippool.model.rollouts import CountedRollouts
 from clippool.model.shardset import ShardSet
 from clippool.model.sharing import Shared
 from clippool.model.spec import JOB_ID
+from clippool.model.spending import MeterReading
 from clippool.model.submission import SpecRequest
 from clippool.model.traces import Logs
 from clippool.model.views import (
@@ -131,6 +132,13 @@ OPERATIONS = {
     "POST /v1/jobs/{id}/failures": Operation(
         "reportFailure", "Record why an attempt gave no report", {202: Noted}, FailedAttempt, _NO_JOB
     ),
+    "POST /v1/jobs/{id}/spent": Operation(
+        "recordSpent",
+        "Say what a team's own rollouts have spent so far",
+        {200: dict},
+        MeterReading,
+        _NO_JOB | {409: "The job has closed"},
+    ),
     "GET /v1/jobs/{id}/reports": Operation(
         "getReports",
         "Read the reports that a closed job counted",
@@ -220,7 +228,7 @@ OPERATIONS = {
     ),
     "GET /v1/limits": Operation("listLimits", "List the named limits", {200: Limits}),
     "POST /v1/limits/set": Operation(
-        "setLimit", "Cap the running rollouts of all jobs that name this limit", {200: dict}, Limit
+        "setLimit", "Cap the running rollouts or the rate of all jobs that name it", {200: dict}, Limit
     ),
     "POST /v1/limits/remove": Operation(
         "removeLimit", "Lift a named limit", {200: dict}, LimitChoice, {404: "No limit ever had this name"}

@@ -18,6 +18,7 @@ from clippool.model.job import Job, Progress
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
+from clippool.model.spending import total_of
 from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
 from clippool.protocol.job import costs
 from clippool.protocol.job.failures import untimed
@@ -296,6 +297,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FL
         void=void,
         partial=begun,
         deadline_s=note.deadline_s or UNSET,
+        spent=total_of(note.spent) or UNSET,
         errors=max(errors, key=lambda one: (one.draws, one.scores)) if errors else UNSET,
         ever_failed=ShardSet.of_sorted(have_failed(failed, spec.shards).nonzero()[0])
         if failed

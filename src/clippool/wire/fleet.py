@@ -34,10 +34,12 @@ generator, which starts no rollout before its grant.
 
 import struct
 from enum import IntEnum
+from typing import Annotated
 
 import msgspec
 
 from clippool.model.placing import Affinity
+from clippool.model.spending import Reading
 from clippool.model.summaries import Blocks
 from clippool.wire.work import WorkerInfo
 
@@ -55,7 +57,8 @@ class Layout:
         self.size = self.struct.size
 
 
-# A frame is a FRAME, its EVENTs, their scores as float64, their text, and any `Hello` as msgpack.
+# A frame is a FRAME, its EVENTs, their scores as float64, their text, and then any `Readings` and any
+# `Hello`, as msgpack. The `Readings` take the bytes that the FRAME does not account for.
 FRAME = Layout(
     leader="Q",
     clock_s="d",  # by a clock of the worker's own that never jumps
@@ -106,6 +109,11 @@ EVENT = Layout(
     cause="B",  # `model.causes.Cause`. That of a summary is not NONE unless it is full
 )
 HELD = Layout(job="Q", rollout="I", draw="I", session="I", seat="I")  # `session` is that of its grant
+
+# By job: the serial of the worker's meter, and its reading. See `model.spending`. A session tells of each
+# that changes, and first of those of the jobs in its seats.
+METER_SERIALS = 256
+Readings = dict[int, tuple[Annotated[int, msgspec.Meta(ge=0, lt=METER_SERIALS)], Reading]]
 
 
 class Hello(msgspec.Struct, frozen=True, gc=False):

@@ -27,6 +27,7 @@ from clippool.worker.messages import (
     Linked,
     Loaded,
     Signalled,
+    Spent,
     Spoilt,
     Stalled,
     Started,
@@ -57,6 +58,7 @@ class Crew:
         self.unplaced: dict[int, Draw] = {}
         self.first_load: Loaded | None = None
         self.signalled: list[tuple[int, float]] = []  # processes and times, for the machine to take
+        self.spent: list[Spent] = []  # likewise
         self.is_leaving = False
         self._crashes, self._has_crashed = Crashes(random), False
         self._stopping: dict[int, tuple[float, Draw]] = {}  # with the time by which each must have ended
@@ -151,6 +153,8 @@ class Crew:
             elif type(event) is Linked:
                 if draw := process.running.get(event.id):
                     draw.uri = event.uri
+            elif type(event) is Spent:
+                self.spent.append(event)
             elif isinstance(event, Decided):
                 if draw := process.running.get(event.end.id):
                     draw.verdict = draw.verdict or event.end

@@ -103,6 +103,10 @@ class WorkerMachine:
     def hear(self, process: int, events: list[Event], now: float) -> None:
         """Raises `Invalid` if the first process cannot load the tasks."""
         self._crew.hear(process, events, now)
+        while self._crew.spent:
+            spent = self._crew.spent.pop()
+            if uplink := next((one for one in self._uplinks.values() if spent.job in one.briefs), None):
+                uplink.meters.add(spent.job, spent.amounts)
         while self._crew.signalled:
             process, at = self._crew.signalled.pop()
             self.signalled(at, now, process)

@@ -61,6 +61,11 @@ class Linked(Struct, tag=True, array_like=True, gc=False):
     uri: str
 
 
+class Spent(Struct, tag=True, array_like=True, gc=False):
+    job: int
+    amounts: dict[str, float]
+
+
 class Detached(Struct, tag=True, array_like=True, gc=False):
     """The draw has started a command that may have a session of its own, which a crash must end too."""
 
@@ -128,7 +133,7 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
     why: str
 
 
-Record = Loaded | Started | Linked | Detached | Ended | Stepped | Gave | Decided | Signalled | Spoilt
+Record = Loaded | Started | Linked | Spent | Detached | Ended | Stepped | Gave | Decided | Signalled | Spoilt
 
 
 class Stalled(Struct, gc=False):

@@ -24,6 +24,7 @@ from clippool.wire.fleet import (
 from clippool.wire.parity import ANY_LEADER
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.draw import Draw
+from clippool.worker.meters import Meters
 
 FIRST_BEAT_S, MIN_BEAT_S = 1.0, 0.001
 SPARE_BRIEFS = 64  # kept beyond those of the jobs in its seats
@@ -46,6 +47,7 @@ class Uplink:
             int, Draw
         ] = {}  # by seat: those that have started or ended since they were last told
         self.briefs: dict[int, Brief] = {}
+        self.meters = Meters(lambda: (one.grant.job for one in self.seats.values()))
         self.leader = self.session = 0
         self.refusal = ""
         self.is_draining = self._has_parity = False
@@ -93,6 +95,7 @@ class Uplink:
             self.urgent_at = now
         self.leader, self.session = leader, self.session + 1
         self._sent, self._heard, self.is_answered = 0, 0, False
+        self.meters.retell()
         self.untold = {seat: one for seat, one in self.seats.items() if one.end or one.started_at is not None}
 
     def parity(self) -> tuple[int, int] | None:
@@ -179,11 +182,12 @@ class Uplink:
         last: bool,
     ) -> bytes:
         hello = self._hello(clock_s) if self.leader and not self._sent else b""
+        readings = self.meters.take() if self.meters.untold and self.leader else b""
         sizes = len(events), len(scores), len(text), len(hello)
         leaving = Leaving.NOW if last else Leaving.SOON if self.is_draining else Leaving.NO
         head = FRAME.struct.pack(self.leader, clock_s, self.session, self._sent, *sizes, slots, leaving)
         self._sent += 1
-        return b"".join([head, *events, struct.pack(f"<{len(scores)}d", *scores), text, hello])
+        return b"".join([head, *events, struct.pack(f"<{len(scores)}d", *scores), text, readings, hello])
 
     def _hello(self, now: float) -> bytes:
         draws = self.seats.values()

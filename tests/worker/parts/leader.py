@@ -49,7 +49,8 @@ class Row:
 
     @property
     def outcome(self):
-        return self.kind and (self.kind.name if not self.cause else f"{self.kind.name} {self.cause.name}")
+        is_plain = not self.cause or self.kind is Happened.HANDED_BACK
+        return self.kind and (self.kind.name if is_plain else f"{self.kind.name} {self.cause.name}")
 
 
 @dataclass

@@ -30,6 +30,7 @@ from clippool.client.api.arguments import (
     fields_beside,
     inherited_from,
 )
+from clippool.client.api.meters import Meters
 from clippool.client.api.submits import check_is_open
 from clippool.client.api.tables import ReportList
 from clippool.client.api.wanted import FIRST_POLL_S, MAX_POLL_S, Batch, RolloutBatch
@@ -55,7 +56,7 @@ from clippool.client.transport.waits import HeldRequest, Waits
 from clippool.model import labels_filter, limits
 from clippool.model.amendments import Deadline, Deletion, Labels, Versions
 from clippool.model.cluster import ClusterView
-from clippool.model.codec import from_json
+from clippool.model.codec import from_json, to_json
 from clippool.model.errors import (
     ClippoolError,
     Conflict,
@@ -76,6 +77,7 @@ from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
 from clippool.model.rollouts import Layout
 from clippool.model.sharing import Shared
+from clippool.model.spending import checked
 from clippool.model.traces import FailedDraw, Logs
 from clippool.model.views import Close, Explanation, Peek, Redo, Wanted, WantedRollouts
 from clippool.wire.rollouts import COLUMN_ROLLOUTS, PAGES_AT_ONCE, RolloutColumns
@@ -140,7 +142,7 @@ class AsyncClient(AsyncClosesOnExit):
         self._takes_any_spool = False  # as for `clippool resend --any-cluster`
         self._next_attempts = OrderedDict[tuple[int, int], int]()
         self._channel.on_new_loop = partial(_resume, self._senders)
-        self._waits = Waits()
+        self._waits, self._meters = Waits(), Meters()
         self._guardian = Guardian(access)
         leftovers.warn_of_others()
         children.watch()
@@ -542,6 +544,8 @@ class AsyncJobHandle:
             ]
             if min(scored) >= job.spec.min_coverage:
                 why = f"{counted} counted, but every score for its first metric was cut"
+        if job.result.closed_by == "budget":
+            why = f"its budget was spent with {why}. A from_job with a larger budget carries it on"
         raise Incomplete(f"job {job.id} is incomplete: {why}", job)
 
     async def close(self, expect: int | Shards | None = None) -> None:
@@ -676,6 +680,14 @@ class AsyncJobHandle:
         """Let workers with this version of the task's code run it too. Returns all that were allowed."""
         answer = await self._client.call("POST", f"{self._path}/versions", as_body({"version": version}))
         return from_json(body_of(answer), Versions).versions
+
+    async def spend(self, /, **amounts: float | None) -> None:
+        """Add to what the rollouts that you run yourself have spent. Call it before you report them.
+
+        Do not repeat a call that failed on its way. This client's next, even an empty one, has it too.
+        """
+        reading = self._client._meters.add(self.id, checked(amounts))
+        body_of(await self._client.call("POST", f"{self._path}/spent", to_json(reading)))
 
     async def token(self, *, shards: Shards, worker: str, ttl_s: float) -> str:
         """A token for a sandbox. It can only report these shards of this job, as `worker`, for `ttl_s`."""

@@ -181,5 +181,6 @@ class JobHandle:
     delete = _on_job(AsyncJobHandle.delete)
     extend = _on_job(AsyncJobHandle.extend)
     allow_version = _on_job(AsyncJobHandle.allow_version)
+    spend = _on_job(AsyncJobHandle.spend)
     token = _on_job(AsyncJobHandle.token)
     tokens = _on_job(AsyncJobHandle.tokens)

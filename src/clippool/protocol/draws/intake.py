@@ -218,6 +218,7 @@ def _place(state: State, write: Write, admitted: list[Found], outcomes: Outcomes
         for key in write.notes.keys() & found.heads["key"].tolist() if write.notes else ():
             for note in write.notes[key]:
                 state.jobs[key].take_note(note, now)
+                woken += [key] * note.is_over_budget
         woken += _note_placed(state, found, placings.take(found.places), now)
     return woken
 

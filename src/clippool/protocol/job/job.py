@@ -19,6 +19,7 @@ from clippool.model.note import Note
 from clippool.model.provenance import PROVENANCE_FORMAT, Source
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
+from clippool.model.spending import CARRIED
 from clippool.protocol.job.closing import Arrivals, Ending, infers_end
 from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.job_errors import JobErrors, Step
@@ -122,6 +123,8 @@ class JobReplica:
             self.notes.add(
                 Note(task_code=entry.task_code, failed=entry.failed, unvouched_workers=entry.unvouched)
             )
+        if entry.spent:
+            self.notes.add(Note(spent={CARRIED: entry.spent}))
         if entry.has_outdated:
             table.spare_among = None if self.spec.stop else partial(_spare_among, self.spec)
             table.outdate(Outdated(INHERITED), Outdated(INHERITED))
@@ -340,7 +343,7 @@ class JobReplica:
         if self._fingerprint[0] != table.edit:
             note = self.note()
             facts = (
-                replace(note, failures=[], expect=None, rollouts_run={}, failed=b""),
+                replace(note, failures=[], expect=None, rollouts_run={}, spent={}, failed=b""),
                 list(starmap(_Attempt, map(attrgetter("shard", "attempt"), note.failures))),
             )
             checksum = table.checksum() + table.draws.checksum
@@ -418,6 +421,8 @@ class JobReplica:
         if self.spec.close == "hold" and self.ending.ended_at is None:
             return deadline
         due = deadline if self.awaits_leader else self._due_with_no_goal(now)
+        if self.notes.is_over_budget and (due[0] > now or due[1] == "inferred"):
+            due = self.noted_at, "budget"
         # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
         if self.looks and self.entry and (due[0] > now or due[1] == "inferred"):
             self.looks.failed = failed_before(self.entry, Note(failed=self.notes.failed.packed))

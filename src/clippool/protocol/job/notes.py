@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from clippool.model.job import Failure
 from clippool.model.note import Note, RedoRequest
+from clippool.model.spending import Meters, highest
 from clippool.protocol.job.failures import Failures
 from clippool.protocol.reports.reruns import FailedShards
 from clippool.protocol.reports.values import RedoDecision
@@ -21,7 +22,7 @@ class Notes:
     """The sum of a job's notes, apart from the end of its map phase."""
 
     def __init__(self) -> None:
-        self.cancelled = False
+        self.cancelled = self.is_over_budget = False
         self.deadline_s: float = 0
         self.versions: frozenset[str] = frozenset()
         self.redos: dict[str, RedoRequest] = {}
@@ -30,6 +31,7 @@ class Notes:
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
         self._rollouts_run: dict[int, int] = {}
+        self._spent: Meters = {}
 
     def add(self, note: Note) -> None:
         self.cancelled |= note.cancelled
@@ -48,6 +50,9 @@ class Notes:
         self._unvouched.update(note.unvouched_workers)
         for scheduler, count in note.rollouts_run.items():
             self._rollouts_run[scheduler] = max(count, self._rollouts_run.get(scheduler, 0))
+        self.is_over_budget |= note.is_over_budget
+        for meter, reading in note.spent.items():
+            self._spent[meter] = highest(self._spent.get(meter), reading)
 
     def drop_redos(self, decided: Sequence[RedoDecision]) -> None:
         """Those that are done, and those that would now undo a later one. A caller who waits asks again."""
@@ -58,7 +63,7 @@ class Notes:
 
     def total(self, failures: list[Failure]) -> Note:
         scheduled = self._task_code or self._convicted or self._unvouched or self._rollouts_run
-        asked = self.redos or self.versions
+        asked = self.redos or self.versions or self._spent
         if not (failures or self.failed.packed or self.cancelled or asked or scheduled):
             return Note(deadline_s=self.deadline_s) if self.deadline_s else _NO_NOTE
         return Note(
@@ -72,6 +77,8 @@ class Notes:
             failed=self.failed.packed,
             deadline_s=self.deadline_s,
             versions=sorted(self.versions),
+            spent=self._spent.copy(),
+            is_over_budget=self.is_over_budget,
         )
 
 

@@ -29,6 +29,7 @@ from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.looks import GoalUnmet
 from clippool.protocol.job.redo_history import history_of
+from clippool.protocol.job.spent import count_unmetered, with_spent
 from clippool.protocol.job.verdicts import redone_for_verdicts
 from clippool.protocol.reports.drawn import STILL_RUNNING
 from clippool.protocol.reports.draws.sent import has_sent
@@ -186,6 +187,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
                 note, rollouts_run={**note.rollouts_run, -1: further_runs(entry.spec, stored.draws)}
             )
     errors = _errors(entry.spec, stored.draws, reports)
+    unmetered = count_unmetered(stored.draws) if note.spent or entry.spec.budget else None
     has_history = entry.spec.task and sealed.redos and (stored.rows or has_sent(stored.draws))
     sealed = sealed._replace(reports=reports, note=note)
     del stored  # so that pooling can use its memory
@@ -196,7 +198,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     if pooled and pooled.estimate is None:  # every score for the first metric was cut
         pooled = None
     status: Status = "final" if pooled else "cancelled" if sealed.cause == "cancelled" else "incomplete"
-    if status == "incomplete" and sealed.cause != "deadline" and not sealed.is_covered:
+    if status == "incomplete" and sealed.cause not in ("deadline", "budget") and not sealed.is_covered:
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = pooled or _without_figures(entry.spec, reports)
     has_versions = note.task_code and (is_led or entry.versions)  # 0.15's fingerprints are none
@@ -218,6 +220,8 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         rollouts_run=_rollouts_run(sealed),
         untracked_draws=entry.stored.format < PROVENANCE_FORMAT or entry.untracked_draws or msgspec.UNSET,
     )
+    if unmetered is not None:
+        result = with_spent(result, entry, note, unmetered)
     if entry.stored.format < PROVENANCE_FORMAT:
         result = with_older_causes(result)
     job = replace(running(entry), status=status, result=result)

@@ -194,6 +194,8 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     unvouched: list[str] = []  # its `from_job`'s `unvouched_workers` whose reports it has, from format 13 on
     versions: list[str] = []  # those of `task_code` that today's workers can have, from format 14 on
     has_outdated: bool = False  # some of those reports came last in its `from_job`, and still do
+    spent: dict[str, float] = {}  # as in the result of its `from_job`, like the next
+    unmetered_draws: int = 0
 
     @property
     def spec(self) -> Spec:

@@ -20,6 +20,7 @@ const CLOSED_BY = {
   map_ended: "the map phase ended",
   inferred: "reports stopped arriving",
   deadline: "the deadline passed",
+  budget: "its budget was spent",
   cancelled: "it was cancelled",
   interrupted: "it was open in a restored backup",
   stopped: "it met its goal",

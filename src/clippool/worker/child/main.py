@@ -32,6 +32,7 @@ from clippool.worker.child.output import label_output
 from clippool.worker.child.run import current_run
 from clippool.worker.child.shard_run import form_of
 from clippool.worker.child.slots import Slots
+from clippool.worker.child.till import Till
 from clippool.worker.killing import kill_session
 from clippool.worker.messages import Loaded, Orders
 from clippool.worker.notice import Notices
@@ -48,6 +49,7 @@ class _Listener:
         self._parent, self._unread = parent, bytearray()
         self._woken, self._waker = socket.socketpair()
         self.slots: Slots | None = None
+        self.till = Till()
 
     def wake(self) -> None:
         with contextlib.suppress(OSError):
@@ -80,12 +82,14 @@ class _Listener:
 
     def _follow_orders(self) -> None:
         poll, wait_s = select.poll(), math.inf
-        for end in self._parent, self._woken:
+        for end in self._parent, self._woken, self.till.socket:
             poll.register(end, select.POLLIN)
         while True:
             for file, _ in poll.poll(None if wait_s == math.inf else 1000 * wait_s):
                 if file == self._woken.fileno():
                     self._woken.recv(4096)
+                elif file == self.till.socket.fileno():
+                    self.slots.collect_spent() if self.slots else self.till.collect(())
                 elif (lines := self.read_lines()) is None:
                     return
                 elif self.slots:
@@ -146,7 +150,9 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     shared, code.has_loaded = SharedLoop(board), True
     shared.loop.set_default_executor(calls.default_pool)
     functions = {task: function for task, (function, _) in loaded.items()}
-    listener.slots = Slots(functions, concurrency, (journal, notices, shared, calls), listener.wake)
+    listener.slots = Slots(
+        functions, concurrency, (journal, notices, shared, calls, listener.till), listener.wake
+    )
     codes = {task: fingerprint for task, (_, fingerprint) in loaded.items()}
     forms = {task: form_of(one) for task, one in functions.items() if not is_rollout_function(one)}
     journal.tell(Loaded(codes, "", code.sources, forms))

@@ -13,11 +13,12 @@ from typing import Any, cast
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.preparing import setting_up
 from clippool.model.shard import Rollout, is_rollout_function
+from clippool.model.spending import Amounts, added
 from clippool.model.stages import STAGES, Stages, TellsStages
 from clippool.wire.fleet import Brief, Happened
 from clippool.worker.child.journal import Journal
 from clippool.worker.draw import cleanup_s_of, label_of
-from clippool.worker.messages import Decided, Ended, Grant, Linked
+from clippool.worker.messages import Decided, Ended, Grant, Linked, Spent
 from clippool.worker.scoring import scores_of
 from clippool.worker.seeds import rollout_seeds
 
@@ -35,6 +36,7 @@ class Job:
     def __init__(self, brief: Brief, function: Callable[..., Any]) -> None:
         self.brief, self.function, self.cleanup_s = brief, function, cleanup_s_of(brief)
         self.is_shard = not is_rollout_function(function)
+        self.spent: Amounts = {}  # in this process
         self.is_async = inspect.iscoroutinefunction(function)
         # A harness runs all its rollouts under tasks of its own, so the context does not say whose code runs.
         self.is_harness = isinstance(function, TellsStages)
@@ -140,6 +142,19 @@ class Run(Stages):
     def fair_s(self, now: float) -> float:
         """How long it has run, less the time that others cost it."""
         return max(now - self.started_at - self.excused_s, self.held_s) - self.frozen_s
+
+    @property
+    def job_token(self) -> int:  # type: ignore[override]
+        return self.grant.job
+
+    def note_spent(self, amounts: Amounts) -> bool:
+        """A thread or task that outlives its draw may since have been given another's work."""
+        with self.journal.lock:
+            if self.has_ended or self.journal.is_forked:
+                return False
+            self.job.spent = added(self.job.spent, amounts)
+            self.journal.write(Spent(self.grant.job, amounts))
+            return True
 
     def note_scores_so_far(self, scores: Any) -> None:
         """A team's function that wraps the harness's might have changed them."""

@@ -25,6 +25,7 @@ from clippool.worker.child.offspring import end_commands, is_doubtful
 from clippool.worker.child.output import flush_lines, mend_output
 from clippool.worker.child.run import Job, Run
 from clippool.worker.child.shard_run import ShardRun
+from clippool.worker.child.till import Till
 from clippool.worker.child.ways import Ways
 from clippool.worker.messages import SIGNAL_S, Decided, Ended, Orders, Signalled, Spoilt, Started
 from clippool.worker.notice import Notices
@@ -38,11 +39,11 @@ class Slots:
         self,
         functions: Mapping[str, Callable[..., Any]],
         concurrency: int,
-        parts: tuple[Journal, Notices, SharedLoop, Calls],
+        parts: tuple[Journal, Notices, SharedLoop, Calls, Till],
         wake: Callable[[], None],
     ) -> None:
         self._functions, self._wake = functions, wake
-        self._journal, self._notices, self._shared, self._calls = parts
+        self._journal, self._notices, self._shared, self._calls, self._till = parts
         self._lock, self._limits, self._health = self._journal.lock, Limits(self._shared), Health(concurrency)
         is_inline = concurrency == 1 and not all(map(inspect.iscoroutinefunction, functions.values()))
         self.ways = Ways(self._shared, self._calls, self._finish, is_inline)
@@ -129,6 +130,10 @@ class Slots:
             if (self._notices.take() or has_come) and not self._journal.is_forked:
                 self._journal.tell(Signalled(monotonic()))
 
+    def collect_spent(self) -> None:
+        with self._lock:
+            self._till.collect(self.runs.values())
+
     def _finish(self, run: Run, given: Any, error: BaseException | None) -> None:
         try:
             self._end(run, given, error)
@@ -171,6 +176,7 @@ class Slots:
                 if end.is_doubtful:
                     self._rests_until = self._rests_until or now + SIGNAL_S
                 self._note_leavings(run)
+            self._till.collect(self.runs.values())
             run.release()
             del self.runs[run.id]
             self._journal.write(end)
