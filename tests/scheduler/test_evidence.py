@@ -267,8 +267,10 @@ def test_stored_evidence_counts_once_its_metric_is_judged(is_judged):
 # Checks, and the jobs that wait for them
 
 
-def half_broken(**spec):
-    world = fleet_of([1] * 8, lambda w, _, random: (random.random() < (0.6 if w else 0.3), 0.2), "generator")
+def half_broken(world_seed=0, **spec):
+    world = fleet_of(
+        [1] * 8, lambda w, _, random: (random.random() < (0.6 if w else 0.3), 0.2), "generator", world_seed
+    )
     job = world.submit(32, 100, **spec)
     world.finish()
     return world, job
@@ -538,3 +540,31 @@ def test_a_suspect_whose_replays_all_match_those_of_its_controls_is_soon_cleared
     job = world.submit(32, 5)
     world.until(lambda: "cross-check" in (world.scheduler.waiting_for(job.token) or ""), 100)
     assert world.finish() < 30 and not world.convictions
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_broken_generator_is_not_cleared_by_losing_the_bold_bet_that_its_shards_won(seed):
+    assert convicted(half_broken(world_seed=seed)[0]) == [0]
+
+
+def with_a_stored_suspect(run_of, level=11):
+    """Worker 0 is suspected of low scores, among six of 32 slots."""
+    world = fleet_of([32] * 6, run_of)
+    accounts = world.scheduler._state.accounts
+    row, page = accounts.row(("0", None)), accounts.page("", np.zeros(0))
+    accounts.evidence[row, page, :, ranks.TILTS.tolist().index(-0.5)] = level
+    accounts.relevel(np.array([row]))
+    return world
+
+
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_a_check_runs_beside_its_jobs_last_draws_and_waits_for_no_late_replay(is_broken):
+    def run_of(worker, held, random):
+        is_late = (held.rollout, held.draw) == (0, 0) or (held.is_trial and random.random() < 0.01)
+        return (worker or not is_broken) and random.random() < 0.5, 40 if is_late else random.uniform(1, 2)
+
+    world = with_a_stored_suspect(run_of)
+    world.submit(10, 4, min_coverage=1.0)
+    world.run(12)
+    assert replays_in(world) and not checks.are_suspects(world.scheduler._state).any()
+    assert convicted(world) == [0] * is_broken and world.finish() < 31

@@ -1,8 +1,12 @@
-"""Says who is a suspect, and checks by replays those that an ended job must wait for."""
+"""Says who is a suspect, and checks by replays those that a job must wait for.
+
+While there is other work, a suspect's own draws bring evidence for nothing. Otherwise its check begins as
+soon as a job that it could move has dealt its last rollout, and runs while that job's last draws do.
+"""
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -13,12 +17,13 @@ from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.dealing import are_present
 from clippool.scheduler.replays import CONTROLS, Replays, exhibit_of
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, JOB_MARKS
+from clippool.scheduler.tables import ACTIVE, JOB_MARKS, NO_LIMIT, UNREAD
 
 CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
 # The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
 SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 2.0  # the last is taken off for a worker with no record yet
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
+MILD = 0.5  # the boldest tilt whose losses clear a suspect
 MATCHED_SETS = 32  # or has always scored just as its controls, as with honoured seeds. No bet loses on a tie
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
@@ -51,11 +56,22 @@ def worker_of(state: State, subject: Subject) -> int:
     return int(own[workers.joined_at[own].argmax()]) if len(own) else 0
 
 
-class _Check(NamedTuple):
+@dataclass(eq=False)
+class _Check:
     replays: Replays
     page: int
-    token: int  # of the held job that it replays
+    token: int  # of the open job that it replays
     first_level: float
+    mild_bet: int | None  # if it is suspected of a shift
+    paid: float = 0  # by that bet, in the replays that have gone to its account
+
+    def mildly(self, won: Array | int) -> float:
+        return 0 if self.mild_bet is None or isinstance(won, int) else won[:, self.mild_bet].mean()
+
+    def is_cleared(self, level: float, won: Array | int) -> bool:
+        """The bet that raised the suspicion may be so bold that even a broken worker loses it."""
+        has_lost = self.mild_bet is None or self.paid + self.mildly(won) <= -CLEARED
+        return has_lost and level <= self.first_level - CLEARED
 
 
 class Checks:
@@ -76,8 +92,16 @@ class Checks:
         if check := self._checks.pop(account, None):
             check.replays.end(self._state)
 
-    def hold(self, account: int, may_wait: Array, has_work: Array, now: float) -> Array:
-        """By job. It begins the check, if that can be done."""
+    def hold(self, may_wait: Array, has_work: Array, now: float) -> Array:
+        """By job: whether it must wait, if it has ended. It begins and ends checks."""
+        suspects, is_held = where(are_suspects(self._state)).tolist(), np.zeros(len(may_wait), bool)
+        for account in self._checks.keys() - suspects:
+            self.end(account)
+        for account in suspects:
+            is_held |= self._hold_for(account, may_wait, has_work, now)
+        return is_held
+
+    def _hold_for(self, account: int, may_wait: Array, has_work: Array, now: float) -> Array:
         state = self._state
         jobs, workers, accounts = state.jobs, state.workers, state.accounts
         (name, scope), (page, bet) = accounts.subject[account], accounts.best(account)
@@ -99,49 +123,74 @@ class Checks:
             is_moved &= jobs.owner == state.eligibility.owners.get(owner_in(scope), -1)
         is_free = is_moved & has_work & (now < jobs.scored_at + FREE_DRAWS * workers.usual_s[worker])
         is_moved &= jobs.may_hedge
-        if account not in self._checks and self._credit > 0 and (is_moved > is_free).any():
-            job = where(is_moved)[jobs.size[is_moved].argmax()].item()
+        if check := self._checks.get(account):
+            job = state.job_rows.get(check.token, 0)
+            if not (worker and (is_moved[job] or jobs.stage[job] == UNREAD)):
+                self.end(account)
+        # Replays have a `max_running` of their own, so they must not run beside their job's draws.
+        is_early = (jobs.undealt == 0) & (jobs.max_running == NO_LIMIT) & (self._credit > MAX_CREDIT / 2)
+        is_fit = is_moved & (is_early | (jobs.left == 0))
+        if account not in self._checks and self._credit > 0 and (is_fit > is_free).any():
+            job = where(is_fit)[jobs.size[is_fit].argmax()].item()
             spec, metric = jobs.spec[job], jobs.pages[job].tolist().index(page)
             exhibit = exhibit_of(state, job, state.random.choice(spec.group_index()))
             replays = Replays(exhibit, spec, jobs.terms[job].owner, metric, scope, False)
             if len(replays.controls(state, job, worker)) >= CONTROLS:
-                self._checks[account] = _Check(
-                    replays, page, jobs.token.item(job), accounts.level.item(account)
-                )
+                way, token = ranks.WAYS[bet], jobs.token.item(job)
+                mild = ranks.TILTS.tolist().index(way * min(shift, MILD)) if abs(way) == 1 else None
+                self._checks[account] = _Check(replays, page, token, accounts.level.item(account), mild)
         return is_free | is_moved & (account in self._checks)
 
     def _check(self, account: int, now: float) -> None:
-        state, accounts, (replays, _, token, _) = self._state, self._state.accounts, self._checks[account]
+        state, accounts, check = self._state, self._state.accounts, self._checks[account]
+        replays, token = check.replays, check.token
         job, worker = state.job_rows.get(token, 0), worker_of(state, accounts.subject[account])
-        if state.jobs.is_held[job] and state.jobs.stage[job] == ACTIVE and worker:
-            if not replays.job and self._may_go_on(account, job, worker, now):
-                replays.begin(state, worker, job, now)
+        if state.jobs.stage[job] == UNREAD:  # as after another worker's conviction
+            return
+        if state.jobs.stage[job] == ACTIVE and worker:
             if replays.job:
-                if granted := replays.advance(state, now):
-                    self._credit -= granted
-                    state.journal.count_runs(np.array([job]), granted)
+                self._advance(account, job, worker, now)
+            goes_on = not replays.job and self._may_go_on(account, job, worker, now)
+            if goes_on and replays.begin(state, worker, job, now):
+                self._advance(account, job, worker, now)
+            if replays.job:
                 return
             accounts.checked[account] = accounts.level[account]
         self.end(account)
 
+    def _advance(self, account: int, job: int, worker: int, now: float) -> None:
+        """A batch is cut short once the check would end, whatever its other replays score."""
+        state, check, is_enough = self._state, self._checks[account], False
+        replays = check.replays
+        if check.mild_bet is not None and state.replayed.get(replays.job):
+            won, bounds = replays.won.get(state.workers.account[worker], 0), replays.bounds(state)
+            sums = (won + state.accounts.evidence[account, check.page]).min(0) + bounds
+            least, most = sums[:, abs(ranks.WAYS) == 1].max(1)
+            is_enough = least >= level(state) or check.is_cleared(most, won + bounds[1:])
+        if granted := replays.advance(state, now, is_enough=is_enough):
+            self._credit -= granted
+            state.journal.count_runs(np.array([job]), granted)
+
     def _may_go_on(self, account: int, job: int, worker: int, now: float) -> bool:
         """Between a check's batches. It convicts the worst, who may turn out to be a control."""
-        accounts, (replays, page, _, first_level) = self._state.accounts, self._checks[account]
+        accounts, check = self._state.accounts, self._checks[account]
+        replays, page = check.replays, check.page
         own, teams = self._state.workers.account[worker], [accounts.subject[one][1] for one in replays.won]
         sums = {account: replays.won.get(own, 0) + accounts.evidence[account, page]}
-        for one, won in replays.won.items():
+        for one, theirs in replays.won.items():
             if one != own and all(may_testify(team, accounts.subject[one][1]) for team in teams):
-                sums[one] = won + accounts.evidence[one, page]
+                sums[one] = theirs + accounts.evidence[one, page]
         levels = {one: total.min(0).max() for one, total in sums.items()}
         if levels[worst := max(levels, key=levels.__getitem__)] >= level(self._state):
             group = replays.spec.group_index()[replays.exhibit.shards[0]]
             self._convict(worst, page, int(sums[worst].min(0).argmax()), job, group, now)
             self._credit += replays.sets * (1 + CONTROLS)
             return False
+        is_cleared = check.is_cleared(levels[account], won := replays.won.get(own, 0))
+        check.paid += check.mildly(won) * (accounts.unit[account] == 1)
         # Such a worker's replays are like its other units, so they stay in its account.
         for one in (one for one in sums if accounts.unit[one] == 1):
             accounts.credit(np.array([one]), np.array([page]), sums[one] - accounts.evidence[one, page])
             replays.won.pop(own if one == account else one, None)
         may_pay = replays.sets < MAX_SETS and self._credit > -MAX_CREDIT and not replays.unscored
-        is_cleared = levels[account] <= first_level - CLEARED or replays.matched >= MATCHED_SETS
-        return may_pay and not is_cleared
+        return may_pay and not is_cleared and not replays.matched >= MATCHED_SETS

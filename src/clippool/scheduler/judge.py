@@ -132,24 +132,23 @@ class Judge:
     def hold(self, supply: Array, is_reviewed: bool, now: float) -> None:
         """Call it just before the journal is taken. `supply` is the dealer's."""
         state, jobs = self._state, self._state.jobs
-        if not (has_ended := (jobs.left == 0) & (jobs.stage == ACTIVE) & ~jobs.is_over).any():
-            return
+        has_ended = (is_open := (jobs.stage == ACTIVE) & ~jobs.is_over) & (jobs.left == 0)
         if (is_new := has_ended & (jobs.weighed != jobs.serial)).any():
             jobs.weighed[is_new] = jobs.serial[is_new]
             self._weigh(is_new, now)
             hasty.name_unvouched(state, is_new)
         elif not is_reviewed:
             return
-        is_unworked = jobs.was_begun & (jobs.scored_at < state.began_at)
-        may_wait = has_ended & (now < jobs.ends_at - jobs.deadline_s / 2)
+        may_wait = is_open & (now < jobs.ends_at - jobs.deadline_s / 2)
         is_dealt = (supply > 0) & (jobs.busy > 0) if len(supply) == jobs.capacity else jobs.busy < 0
         has_work = totals(jobs.owner, is_dealt, len(state.eligibility.owners) + 1).take(jobs.owner) > 0
-        jobs.is_held[:] = may_wait & (bool(self.found or self.pauses) | has_work & self._lack_evidence())
+        is_held = self.checks.hold(may_wait, has_work, now) | bool(self.found or self.pauses)
+        if (has_ended & has_work).any():
+            is_held |= has_work & self._lack_evidence()
         if now < state.began_at + MISSED_S and np.count_nonzero(state.accounts.units) >= MIN_WORKERS:
             # An earlier leader may have held it, for workers that have yet to call.
-            jobs.is_held |= may_wait & (is_unworked | jobs.was_begun & are_suspects(state).any())
-        for account in where(are_suspects(state)).tolist():
-            jobs.is_held |= self.checks.hold(account, may_wait, has_work, now)
+            is_held |= jobs.was_begun & ((jobs.scored_at < state.began_at) | are_suspects(state).any())
+        jobs.is_held[:] = is_held & may_wait & has_ended
 
     def _weigh(self, only: Array, now: float) -> int:
         """It convicts the worst first, since a broken worker makes the others seem to err the other way."""

@@ -1,8 +1,9 @@
 """Runs the same rollouts on one worker and on two others, and bets on their ranks. No replay counts.
 
 Replays go in batches. Each is the trials of a job of its own, which has the spec of the job that it replays,
-a new seed, and no table. So that job may have closed. The tested worker goes first, so a shard that now hangs
-or crashes need reach no sound one.
+a new seed, and no table. So that job may have closed. In a probation the tested worker goes first, so a shard
+that now hangs or crashes need reach no sound one. A job may be waiting for a check, so there all go at once,
+and the last few are not waited for.
 """
 
 import hashlib
@@ -27,7 +28,8 @@ from clippool.scheduler.tables import ALL_SAVED, ENDED, TRIAL
 from clippool.wire.fleet import Do
 
 CONTROLS = 2
-MIN_BATCH, MAX_BATCH = 8, 32  # sets, of one replay and its controls
+MIN_BATCH, MAX_BATCH, SETS_A_SLOT = 8, 96, 2  # sets, of one replay and its controls
+LATE = 0.05  # the share of a check's batch that is stopped, and has no score
 STALLED, STALLED_S = 10, 15.0  # the last replays are given so many times as long as the first half, and more
 MAX_SHOWN = 128  # shards
 
@@ -84,32 +86,35 @@ class Replays:
             jobs.terms[job], jobs.is_tied[job], jobs.has_scores[job] = jobs.terms[like], True, True
             state.eligibility.add_job(job)
         is_invited = state.eligibility.invited(job)[state.workers.kind[worker]]
-        if not is_invited or len(self.controls(state, job, worker)) < CONTROLS:
+        if not is_invited or len(controls := self.controls(state, job, worker)) < CONTROLS:
             self.end(state)
             return False
         per_shard, form = jobs.per_shard.item(job), state.workers.info[worker].form
         is_whole = form == "list" or (form == "generator" and self.is_probation)  # as the bet's units were
         self._worker, self.size = worker, per_shard if is_whole else 1
-        count = (
-            MIN_BATCH
-            if self.is_probation
-            else min(max(state.workers.slots[worker], MIN_BATCH // 2), MAX_BATCH)
+        count = min(
+            SETS_A_SLOT * state.workers.slots[worker], state.workers.slots[controls].sum() // CONTROLS
         )
+        count = MIN_BATCH if self.is_probation else min(max(count, MIN_BATCH // 2), MAX_BATCH)
         # A shard function reaches a rollout only through the earlier ones.
         firsts = np.array(self.exhibit.shards)[:, None] * per_shard
         firsts = firsts + (0 if state.workers.runs_shards.any() else random.permutation(per_shard)[:count])
         self._firsts = random.permutation(firsts.ravel())[:count].tolist()
-        self._queue([(worker, first) for first in self._firsts], now)
         self._has_controls = False
+        if self.is_probation:
+            self._queue([(worker, first) for first in self._firsts], now)
+        else:
+            self._queue(self._with_controls(state, controls), now)
         return True
 
-    def advance(self, state: State, now: float) -> int:
+    def advance(self, state: State, now: float, *, is_enough: bool = False) -> int:
         """Returns how many draws it granted. `job` is 0 once the batch is weighed."""
         rows = state.in_phase(TRIAL)
         rows = rows[state.draws.job[rows] == self.job]
         if 2 * len(rows) <= self._granted and not self._waiting:
             self._stalls_at = min(self._stalls_at, now + STALLED * (now - self._began_at) + STALLED_S)
-        if now > min(self._stalls_at, self._began_at + self.spec.deadline_s):
+        is_enough |= not (self.is_probation or self._waiting) and len(rows) <= LATE * self._granted
+        if is_enough or now > min(self._stalls_at, self._began_at + self.spec.deadline_s):
             state.draws.phase[rows] = ENDED
             state.draws.owe(rows, Do.STOP)
             self._waiting, rows = [], rows[:0]
@@ -120,6 +125,14 @@ class Replays:
                 return 0
             self._queue_controls(state, now)
         return self._grant(state, now)
+
+    def bounds(self, state: State) -> Array:
+        """The least and the most that each bet on a shift can pay the tested worker, in the running batch."""
+        values, block, least, most = self._values(state)
+        is_own = np.array(self._sets)[:, 0] == self._worker
+        guesses = np.where(is_own, least, most), np.where(is_own, most, least)
+        filled = (np.where(np.isnan(values), one, values) for one in guesses)
+        return np.sort([ranks.winnings(block, one, least, most, is_own * 1, 2)[1, 0] for one in filled], 0)
 
     def end(self, state: State) -> None:
         if self.job:
@@ -150,12 +163,7 @@ class Replays:
             found[worker, rollout - rollout % self.size].append(score)
         return {key: sum(own) / len(own) for key, own in found.items()}
 
-    def _queue_controls(self, state: State, now: float) -> None:
-        """To leave out a check's sets that have no score would choose between outcomes."""
-        means, controls = self._means(state), self.controls(state, self.job, self._worker)
-        scored = [one for one in self._firsts if not math.isnan(means.get((self._worker, one), math.nan))]
-        self.unscored = 0 if scored else self.unscored + 1
-        self._firsts = scored if self.is_probation or not scored else self._firsts
+    def _with_controls(self, state: State, controls: Array) -> list[tuple[int, int]]:
         self._has_controls, self._sets = (
             True,
             [
@@ -165,23 +173,39 @@ class Replays:
             ],
         )
         self._accounts = state.workers.account[[worker for worker, _ in self._sets]]
-        self._queue([one for one in self._sets if one[0] != self._worker], now)
+        return self._sets[:]
 
-    def _weigh(self, state: State) -> None:
-        if not self._sets:
-            return
+    def _queue_controls(self, state: State, now: float) -> None:
+        means = self._means(state)
+        self._firsts = [
+            one for one in self._firsts if not math.isnan(means.get((self._worker, one), math.nan))
+        ]
+        sets = self._with_controls(state, self.controls(state, self.job, self._worker))
+        self._queue([one for one in sets if one[0] != self._worker], now)
+
+    def _values(self, state: State) -> tuple[Array, Array, Array, Array]:
+        """For each of `_sets`: its score or NaN, its block, and the least and the most that it could be."""
         means, first = self._means(state), np.array(self._sets)[:, 1]
         values = np.array([means.get(one, math.nan) for one in self._sets])
         place = state.moments.first[self.job] + self.metric
         ends = state.moments.low[place], state.moments.high[place]
         least, most = (0, 1) if np.isin(values[~np.isnan(values)], (0, 1)).all() else ends
-        accounts, whose = np.unique(self._accounts, return_inverse=True)
         # With the same seed a mended worker may score just like its controls, and must lose by that.
         block = np.unique(first, return_inverse=True)[1] * (not self.is_probation)
+        return values, block, least + 0.0 * block, most + 0.0 * block
+
+    def _weigh(self, state: State) -> None:
+        if not self._sets:
+            self.unscored += not self._firsts
+            return
+        values, block, least, most = self._values(state)
+        accounts, whose = np.unique(self._accounts, return_inverse=True)
         self.tied += len(self._firsts) * bool(np.ptp(values) == 0)
-        is_matched = np.ptp(values.reshape(-1, 1 + CONTROLS), axis=1).max() == 0
-        self.matched += len(self._firsts) * bool(np.ptp(values)) if is_matched else math.nan
-        won = ranks.winnings(block, values, least + 0.0 * block, most + 0.0 * block, whose, len(accounts))
+        sets = values.reshape(-1, 1 + CONTROLS)
+        self.unscored = self.unscored + 1 if np.isnan(sets[:, 0]).all() else 0
+        if len(sets := sets[~np.isnan(sets).any(1)]):
+            self.matched += math.nan if np.ptp(sets, axis=1).any() else len(sets) * bool(np.ptp(sets))
+        won = ranks.winnings(block, values, least, most, whose, len(accounts))
         for account, own in zip(accounts.tolist(), won, strict=True):
             self.won[account] = self.won.get(account, 0) + own
         self.sets += len(self._firsts)
