@@ -1,17 +1,11 @@
 """Open bugs of workers and of the connectors to harnesses."""
 
-import asyncio
-import os
-import signal
-
 import pytest
 
 from tests.known_issues.test_bounds import known
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
 from tests.scheduler.test_versions import after_a_deployment
-from tests.worker.parts.rig import rig_of
-from tests.worker.parts.test_neighbours import ANY, DECLARED, PLAIN
 
 pytestmark = pytest.mark.slow
 
@@ -30,21 +24,6 @@ async def test_fewer_epochs_make_a_small_cluster_smaller(world):
     await new.send(pairs(range(10), [0, 1]))
     await new.call("cancel")
     assert (await new.result()).unscored == 20
-
-
-@known("a rollout's own code may have got its subprocess killed, and nothing says that it did not")
-@pytest.mark.integration
-def test_a_subprocess_that_something_else_kills_earns_no_declared_score(tmp_path, monkeypatch):
-    async def scenario():
-        async with rig_of(ANY, 2, tasks=PLAIN) as rig:
-            command = "'echo $$ > new; mv new pid; exec sleep 60'"
-            rows = rig.add(params=f"subprocess.run({command}, shell=True, check=True)", **DECLARED)
-            await rig.until((tmp_path / "pid").exists)
-            os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
-            return await rig.ended(rows)
-
-    monkeypatch.chdir(tmp_path)
-    assert asyncio.run(scenario()) != ["FAILED ERROR"]
 
 
 @known("reports do not name their workers' versions, so the estimator takes them for one fleet")

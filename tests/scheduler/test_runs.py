@@ -5,7 +5,10 @@ from random import Random
 
 import pytest
 
+from clippool.scheduler import runs
 from tests.scheduler.agents import FORMS, LATER, Agents, except_first
+from tests.scheduler.scripts import result_of
+from tests.scheduler.test_first_draws import fleet, steady
 
 POLICIES = "none", "hedge", "replicate:2"
 
@@ -144,3 +147,21 @@ def test_lists_whose_scores_are_often_out_of_range_cost_their_attempts_and_no_tr
     world.submit(40, 8, min_coverage=0.5, deadline_s=600)
     assert world.finish() < 30
     assert [calls[shard] for shard in range(4)] == [3] * 4
+
+
+def test_a_list_with_more_rollouts_than_seats_loses_them_all(monkeypatch):
+    monkeypatch.setattr(runs, "MAX_MEMBERS", 8)
+    world = fleet([1] * 2, "list", steady(1))
+    job, world.audit = world.submit(2, 20), lambda: None
+    world.after(15, world.kill, 0)
+    world.finish()
+    assert len(job.lost) == 20 and len({(row.seconds, row.cut_short) for row in job.lost}) == 1
+
+
+def test_the_replays_of_a_call_that_is_lost_among_them_count_as_runs():
+    world = fleet([1], "generator", steady(10))
+    job = world.submit(1, 7)
+    for number, at in enumerate([65, 125]):
+        world.after(at, world.kill, number)
+    world.finish()
+    assert result_of(job).rollouts_run >= world.rollouts

@@ -8,7 +8,7 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import IS_SHORT, Stage
 from clippool.scheduler import families, records, scores, seeding
-from clippool.scheduler.columns import NO_ROWS, Array, sizes_of
+from clippool.scheduler.columns import NO_ROWS, Array, sizes_of, where
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import ENDED, NO_SEAT, QUEUED
 from clippool.wire.fleet import Do, Happened
@@ -65,9 +65,44 @@ def lose(
         written["stage"][draws.told[rows] == Happened.DENIED.value] = (
             Stage.DENIED
         )  # its call failed before it
-        run = draws.run.take(rows)
+        told, run = draws.told.take(rows), draws.run.take(rows)
+        is_uncounted = (told < Happened.SCORED.value) | (told == Happened.DENIED.value)  # by `run_ends`
+        count_replays(state, rows[is_uncounted & ~draws.is_follower.take(rows)])
+        is_first_loss = (run > 0) & (state.runs.cause.take(run) == 0) & (written["stage"] == Stage.LOST.value)
         state.runs.is_broken[run[run > 0]], state.runs.cause[run[run > 0]] = True, written["cause"][run > 0]
+        _lose_unseated(state, rows[is_first_loss], written[is_first_loss], float(np.max(due_at)))
     return _rerun(state, rows, due_at)
+
+
+def _lose_unseated(state: State, rows: Array, written: Array, due_at: float) -> None:
+    """A list runs even the rollouts for which its worker had no seats. They end as its last member does.
+
+    An end must follow its grant by a turn, so they are granted now, with no order, and are then settled.
+    """
+    draws, runs, reserved, run = state.draws, state.runs, state.reserved, state.draws.run.take(rows)
+    is_list = ~state.workers.is_stepwise.take(draws.worker.take(rows)) | runs.is_whole.take(run)
+    has_run = (draws.age.take(rows) > 0) | runs.has_begun.take(run)
+    at = where(is_list & has_run & (reserved.size.take(run) > 0))[::-1]
+    if len(at := at[np.unique(run[at], return_index=True)[1]]):
+        rest, like = reserved.draw.take(reserved.rows_of(run[at])), at.repeat(reserved.size.take(run[at]))
+        reserved.size[run[at]], draws.is_follower[rest] = 0, True
+        state.grant(rest, draws.worker[rows[like]], due_at)
+        draws.owed[rest], draws.is_along[rest], draws.is_recorded[rest] = 0, True, True
+        draws.told[rest], draws.cause[rest] = Happened.LOST, written["cause"][like]
+        draws.age[rest] = np.nan_to_num(draws.age[rows[like]])
+        state.vacate(rest)
+        draws.ended.add(rest)
+
+
+def count_replays(state: State, heads: Array) -> None:
+    """A generator has run the rollouts before its head, and a list all that are no part of its run."""
+    draws, workers, worker = state.draws, state.workers, state.draws.worker.take(heads)
+    job, run = draws.job.take(heads), draws.run.take(heads)
+    per_shard = state.jobs.per_shard.take(job)
+    unserved = per_shard - np.maximum(state.runs.open.take(run) + state.reserved.size.take(run), 1)
+    replays = np.where(workers.is_stepwise.take(worker), draws.rollout.take(heads) % per_shard, unserved)
+    if (replays := replays * workers.runs_shards.take(worker)).any():
+        state.journal.count_runs(job.compress(replays), replays.compress(replays))
 
 
 def give_up(state: State, queued: Array) -> None:

@@ -5,6 +5,7 @@ import numpy as np
 from clippool.model.causes import Cause
 from clippool.scheduler import ending, hangs, lengths, retries
 from clippool.scheduler.columns import Array, are_first, where
+from clippool.scheduler.silence import DIED
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import OPEN
 from clippool.wire.fleet import Happened
@@ -16,9 +17,12 @@ _STALLED = b"hung: its shard function has begun no rollout for %.0f s"
 def settle(state: State, rows: Array, now: float) -> Array:
     """Their workers have told of these open draws' ends. Returns those that end as any other draw does."""
     draws, runs = state.draws, state.runs
+    if (is_early := draws.number.take(rows) == state.journal.number).any():  # see `ending._lose_unseated`
+        draws.ended.add(rows[is_early])
+        rows = rows[~is_early]
     told, run, is_along = draws.told.take(rows), draws.run.take(rows), draws.is_along.take(rows)
     is_scored, is_denied = told == Happened.SCORED.value, told == Happened.DENIED.value
-    _count_replays(state, rows.compress(~is_denied & ~draws.is_follower.take(rows)))
+    ending.count_replays(state, rows.compress(~is_denied & ~draws.is_follower.take(rows)))
     waits_s = (_waits_s(state, rows, now) - draws.age.take(rows)) * is_scored
     np.maximum.at(state.jobs.wait_s, draws.job.take(rows), waits_s)
     if runs.count:
@@ -35,7 +39,8 @@ def settle(state: State, rows: Array, now: float) -> Array:
     ending.deny(state, rows[is_handed_back], now)
     is_lost, cause = is_along & ~is_scored & ~is_denied & ~is_handed_back, draws.cause.take(rows)
     why = np.where(told == Happened.STOPPED.value, runs.cause.take(run), cause)
-    ending.lose(state, rows[is_lost], np.where(why, why, Cause.UNACCOUNTED)[is_lost], now)
+    has_died = state.workers.fate.take(draws.worker.take(lost := rows[is_lost])) == DIED
+    ending.lose(state, lost, np.where(why, why, Cause.UNACCOUNTED)[is_lost], now, cut_short=has_died)
     has_failed = is_denied & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
     if has_failed.any():
         # A replay that fails again says nothing new of the job.
@@ -54,17 +59,6 @@ def charge_along(state: State, unfit: Array) -> None:
     rows = unfit[is_along]
     most = state.jobs.max_attempts[draws.job[rows]] - np.isin(draws.run[rows], draws.run[unfit[~is_along]])
     draws.failures[rows], draws.has_failed[rows] = np.minimum(draws.failures[rows] + 1, most), True
-
-
-def _count_replays(state: State, heads: Array) -> None:
-    """A generator has run the rollouts before its head, and a list all that are no part of its run."""
-    draws, workers, worker = state.draws, state.workers, state.draws.worker.take(heads)
-    job, run = draws.job.take(heads), draws.run.take(heads)
-    per_shard = state.jobs.per_shard.take(job)
-    unserved = per_shard - np.maximum(state.runs.open.take(run) + state.reserved.size.take(run), 1)
-    replays = np.where(workers.is_stepwise.take(worker), draws.rollout.take(heads) % per_shard, unserved)
-    if (replays := replays * workers.runs_shards.take(worker)).any():
-        state.journal.count_runs(job.compress(replays), replays.compress(replays))
 
 
 def review(state: State, now: float) -> None:

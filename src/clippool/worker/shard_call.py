@@ -101,6 +101,8 @@ class ShardCall(Draw):
         if type(event) is Gave:
             self._on_score(event, position)
         elif step is Step.BEGAN:
+            if self._is_presumed:
+                self._start_anew()
             self._is_between, self.grant.timeout_s = False, self._limit_s
             member = self.members.get(self._blocks.row_of(position))
             if member and member.started_at is None:
@@ -138,7 +140,7 @@ class ShardCall(Draw):
                     self._start(member, at, ALONG * (member is not members[0]))
 
     def _start_anew(self) -> None:
-        """It was taken for a list, and has returned a generator. A start that has been told stands."""
+        """It was taken for a list, and proves a generator. A start that has been told stands."""
         members = self.members.values()
         if self._blocks.rollouts > 1 and not any(member.start_told_in for member in members):
             self._together_at, self._is_presumed = None, False

@@ -6,6 +6,7 @@ import pytest
 
 from clippool.model.summaries import ABSENT
 from clippool.wire.fleet import Do
+from tests.worker.parts.leader import Row
 from tests.worker.parts.rig import rig_of
 
 pytestmark = pytest.mark.integration
@@ -270,3 +271,26 @@ async def test_a_generator_that_has_read_no_seed_has_an_age_until_it_is_known_to
         await rig.until(exists("again"))
         rig.leader.order(Do.STOP, rows[0])
         assert await rig.ended(rows) == ["DENIED"] * 2
+
+
+@pytest.mark.parametrize("body", ["yield from [os._exit(1)]", "return (os._exit(1) for _ in range(3))"])
+async def test_a_generator_that_reads_no_seeds_loses_its_whole_shard_in_its_first_call(body):
+    async with rig_of(f"def run(shard):\n    {body}", 1) as rig:
+        assert await rig.ended(shard(rig, 3)) == ["LOST CRASHED"] * 3
+
+
+async def test_a_generator_whose_helper_reads_the_seeds_is_in_step_from_its_first_call():
+    helper = "def each(shard):\n    yield from (1 / (2 - at) for at, _ in enumerate(shard.rollout_seeds))\n"
+    async with rig_of(helper + "def run(shard):\n    yield from each(shard)", 1) as rig:
+        rig.leader.beat_s = 1000  # a start that has been told would stand
+        assert await rig.ended(shard(rig, 4)) == ["SCORED", "SCORED", "FAILED ERROR", "DENIED"]
+
+
+async def test_a_replay_and_a_rerun_of_what_it_replayed_differ_in_attempt():
+    """A resumed job wants only the shard's last rollout. Then the worker of its earlier ones is banned."""
+    code = "def run(shard):\n    yield from (shard.attempt for _ in shard.rollout_seeds)"
+    async with rig_of(code, 1) as rig:
+        await rig.ended(rows := shard(rig, 3, first=2))
+        rig.leader.queue += (reruns := [Row(rows[0].job, rollout, draw=1) for rollout in (0, 1)])
+        await rig.ended(reruns)
+    assert len({(0,), rows[0].scores, reruns[0].scores}) == 3

@@ -117,6 +117,14 @@ def is_doubtful(run: Run) -> bool:
     )
 
 
+def has_lost_a_command(run: Run) -> bool:
+    """As `is_doubtful`, but also of a server that it has not waited for. The kernel may kill either."""
+    for command in run.offspring or ():
+        if not command.wrapper:
+            command.popen.poll()
+    return is_doubtful(run)
+
+
 def end_commands(run: Run, is_forced: bool = False) -> None:
     """A stopped rollout may have left a call that waits for its command, and holds it only for that."""
     commands: list[Command] = run.offspring or []

@@ -14,6 +14,7 @@ import traceback
 from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterator, Mapping
 from functools import partial
 from time import monotonic
+from types import CodeType
 from typing import Any
 
 from msgspec.structs import replace
@@ -31,6 +32,8 @@ from clippool.worker.messages import Ended, Gave, Step, Stepped
 from clippool.worker.scoring import log_error
 from clippool.worker.seeds import MAX_ROLLOUTS, NotedSeeds, rollout_seeds
 
+ATTEMPTS_PER_ROLLOUT = 1000  # each rollout numbers its own draws, and any of them may begin a call
+
 _tenure = Tenure()
 _load_errors: dict[str, Exception] = {}  # by job
 
@@ -40,9 +43,16 @@ def form_of(function: Any) -> Form:
     function = inspect.unwrap(function)
     if isinstance(function, partial):
         return form_of(function.func)
-    ways = function, type(function).__call__
-    is_generator = any(inspect.isgeneratorfunction(one) or inspect.isasyncgenfunction(one) for one in ways)
-    return "generator" if is_generator else "list"
+    for one in function, inspect.unwrap(type(function).__call__):
+        if inspect.isgeneratorfunction(one) or inspect.isasyncgenfunction(one):
+            return "generator" if _names_seeds(one.__code__) else "list"
+    return "list"
+
+
+def _names_seeds(code: CodeType | None) -> bool:
+    """A generator that does not may run all its rollouts before its first `yield`, as a list does."""
+    inner = (one for one in code.co_consts if isinstance(one, CodeType)) if code else ()
+    return not code or "rollout_seeds" in code.co_names or any(map(_names_seeds, inner))
 
 
 class ShardRun(Run):
@@ -82,9 +92,7 @@ class ShardRun(Run):
                 self._load(function, params)
         seeds.note = self._note_read
         self._tell(Step.CALLED, self._size * self._limit_s)
-        attempt = max(
-            self.grant.draw, int(self.grant.rollout % brief.per_shard > 0)
-        )  # a replay is no first try
+        attempt = self.grant.draw + ATTEMPTS_PER_ROLLOUT * (self.grant.rollout % brief.per_shard)
         shard = Shard(brief.id, self._shard, attempt, params, seeds)
         output = function(shard, self) if self.job.is_harness else function(shard)
         if inspect.iscoroutine(output) or isinstance(output, AsyncIterable):
@@ -117,7 +125,7 @@ class ShardRun(Run):
 
     def _follow(self, output: Any) -> None:
         if isinstance(output, Iterator):
-            self._note_lazy()
+            self._note_lazy(getattr(output, "gi_code", None))
             with _closing(output):
                 for score in output:
                     self._add(score)
@@ -141,7 +149,7 @@ class ShardRun(Run):
             output = await output if inspect.iscoroutine(output) else output
             if not isinstance(output, AsyncIterable):
                 return self._follow(output)
-            self._note_lazy()
+            self._note_lazy(getattr(output, "ag_code", None))
             async for score in output:
                 self._add(score)
                 if self._must_wait(partial(loop.call_soon_threadsafe, (turn := asyncio.Event()).set)):
@@ -155,9 +163,9 @@ class ShardRun(Run):
                 if asyncio.all_tasks() != tasks:
                     self.spoils = "a stopped shard has left its event loop with other tasks"
 
-    def _note_lazy(self) -> None:
+    def _note_lazy(self, code: CodeType | None) -> None:
         self._is_lazy = True
-        if not self._is_together and form_of(self.job.function) == "list":
+        if not self._is_together and form_of(self.job.function) == "list" and _names_seeds(code):
             self._tell(Step.LAZY)
 
     def _note_read(self, count: int) -> None:

@@ -18,6 +18,7 @@ from clippool.wire.fleet import Happened
 from clippool.wire.work import MAX_RETRY_S
 from clippool.worker.child.calls import is_shared
 from clippool.worker.child.loop import Task
+from clippool.worker.child.offspring import has_lost_a_command
 from clippool.worker.child.output import mend_output, print_for
 from clippool.worker.child.run import Run
 from clippool.worker.messages import Ended
@@ -45,6 +46,7 @@ def verdict_on(
     is_others = (
         spoilt
         or run.is_setting_up
+        or has_lost_a_command(run)
         or any(map(is_of_set_up, [error, *real]))
         or any(map(_is_of_the_machine, causes))
         or (isinstance(real[0], asyncio.CancelledError) and _is_cancelled_by_other(run, real[0], now))
