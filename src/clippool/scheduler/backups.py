@@ -49,7 +49,8 @@ def review(state: State, running: Running, now: float) -> None:
     is_doubted = state.workers.is_odd & (state.workers.slowness == 1)
     if not (is_missing.any() or is_doubted.any() or is_late.any() or may_race.any()):
         return
-    at = where(draws.phase.take(running.rows) == OPEN)
+    at = where((is_missing | is_doubted).take(running.worker) | _of_jobs(state, running, is_late | may_race))
+    at = at.compress(draws.phase.take(running.rows.take(at)) == OPEN)
     rows, age_s, group = running.rows[at], running.age_s[at], running.group[at]
     job = draws.job[rows]
     is_young = (age_s < YOUNG_S) & (draws.deaths[rows] == 0)  # or its copy might kill another worker
@@ -62,6 +63,10 @@ def review(state: State, running: Running, now: float) -> None:
     copies.ask(state, rows[jobs.may_hedge[job] & _are_hung(state, rows)], HUNG)
     at = where(may_race[job])
     _ask_within_budget(state, rows[at[age_s[at] > _usual_s(state, group[at])]], RACE)
+
+
+def _of_jobs(state: State, running: Running, are_wanted: Array) -> Array | bool:
+    return are_wanted.take(state.draws.job.take(running.rows)) if are_wanted.any() else False
 
 
 def _ask_within_budget(state: State, rows: Array, purpose: int) -> None:

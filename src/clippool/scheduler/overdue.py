@@ -80,7 +80,8 @@ class Overdue:
         counts = groups.finished[rows].sum(1)
         for row in set(rows[counts != groups.ranked[rows]].tolist()):
             kept, count = np.frombuffer(self._kept, _LENGTH), groups.finished[row].sum()
-            own = np.sort(kept.compress(kept["key"] == groups.key[row]), order="seconds")[::-1]
+            own = kept.compress(kept["key"] == groups.key[row])
+            own = own.take((-own["seconds"]).argsort())
             place = own["weight"].cumsum().searchsorted((count - 1) // 100, "right")
             groups.ranked[row] = count
             groups.ranked_s[row] = own["seconds"][place] if place < len(own) else np.inf

@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.scheduler import ending, limits
-from clippool.scheduler.columns import where
+from clippool.scheduler.columns import distinct, where
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import ACTIVE, OPEN, UNREAD
 from clippool.wire.fleet import Do
@@ -12,9 +12,12 @@ from clippool.wire.fleet import Do
 
 def stop_barred(state: State, now: float) -> None:
     """A barred worker's quick outcomes are drawn again, so its draws' ages must say nothing."""
-    draws, rows, state.eligibility.has_narrowed = state.draws, state.in_phase(OPEN), False
-    kind, audience = state.workers.kind[draws.worker[rows]], state.jobs.audience[draws.job[rows]]
-    rows = rows[~state.eligibility.allowed[kind, audience]]
+    draws, workers, jobs, allowed = state.draws, state.workers, state.jobs, state.eligibility.allowed
+    state.eligibility.has_narrowed = False
+    is_limited = ~allowed.take(distinct(jobs.audience.compress(jobs.stage == ACTIVE)), axis=1).all(1)
+    rows = np.sort(np.concatenate([state.seated(where(is_limited.take(workers.kind))), state.unsent()]))
+    rows = rows.compress(draws.phase.take(rows) == OPEN)
+    rows = rows[~allowed[workers.kind[draws.worker[rows]], jobs.audience[draws.job[rows]]]]
     is_unsent = draws.owed[rows] == Do.GRANT.value
     ending.deny(state, rows[is_unsent], now)
     ending.lose(state, rows[~is_unsent], Cause.PREEMPTED, now, ages_s=np.zeros(np.count_nonzero(~is_unsent)))

@@ -2,16 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
-from itertools import chain, pairwise
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.draws import Ages, text_sizes
+from clippool.model.draws import DRAW, Ages, text_sizes
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog
 from clippool.protocol.messages import Write
 from clippool.protocol.placement.partitions import PARTITION_SHIFT, PartitionMap
+from clippool.protocol.reports.names import distinct
 
 
 def _edges(sizes: NDArray[np.integer]) -> Ints:
@@ -55,8 +56,6 @@ class Routes:
             (ages, _edges(heads["ages"])),
         )
         pieces = [_pieces(column, edges.take(cuts)) for column, edges in columns]
-        keys = rows.rows["runner"].tolist()
-        keys_by_piece = [keys[start:end] for start, end in pairwise(row_edges.take(cuts).tolist())]
         own = defaultdict[str, list[int]](list)
         for piece, placement in enumerate(placements.take(cuts[:-1]).tolist()):
             for reducer in self.map.placements[placement].reducers:
@@ -66,7 +65,7 @@ class Routes:
             jobs, its_heads, its_rows, scores, text, its_ages = (
                 b"".join(map(column.__getitem__, some)) for column in pieces
             )
-            named = dict.fromkeys(chain.from_iterable(map(keys_by_piece.__getitem__, some)))
+            named = distinct(np.frombuffer(its_rows, DRAW)["runner"]).tolist()
             own_runners = dict(zip(named, map(runners.__getitem__, named), strict=True))
             writes[reducer] = Write(
                 self.map.version, its_heads, its_rows, scores, text, its_ages, own_runners
