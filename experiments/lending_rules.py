@@ -1,4 +1,4 @@
-"""How soon twelve reducers close 200 jobs at once, by their rules for lending. See journal/5322.
+"""How soon twelve reducers close 200 jobs at once, by their rules for lending. See journal/5562.
 
 python -m experiments.lending_rules
 
@@ -22,15 +22,14 @@ from tests.reducer.staging import submit, until
 from tests.seeded.world import Machine, Membership, World
 
 JOBS, POOLING_S, SEEDS = 200, 0.008, 5
-# The most work that is sealed at once, that is left at an offer, and that one offer is lent.
+# The most work that is sealed at once, that one offer is lent, and the lead that a lender needs.
 RULES = {
-    "no lending": (0.06, 0.04, 0),
-    "four jobs at a time": (0.06, 0.04, 0.04),
-    "one job at a time": (0.06, 0.02, 0.01),
-    "more sealed, four at a time": (0.24, 0.04, 0.04),
-    "more sealed, two at a time": (0.24, 0.02, 0.02),
-    "more sealed, one at a time": (0.24, 0.02, 0.01),
-    "the same, with earlier offers": (0.24, 0.04, 0.01),
+    "no lending": (0.06, 0, 1),
+    "to any that has less": (0.06, 0.005, 1),
+    "to one that has a third less": (0.06, 0.005, 1.5),
+    "the same, two at a time": (0.06, 0.01, 1.5),
+    "the same, with more sealed": (0.24, 0.005, 1.5),
+    "to one that has half": (0.06, 0.005, 2),
 }
 
 
@@ -73,9 +72,7 @@ def burst(seed):
 
 if __name__ == "__main__":
     print(f"An even share takes {1e3 * JOBS * POOLING_S / 12:.0f} ms")
-    lend = pooler.Pooler._lend
-    for name, (proposer.MAX_SEALED_WORK_S, pooler.OFFER_AT_S, pooler.MAX_LENT_S) in RULES.items():
-        pooler.Pooler._lend = lend if pooler.MAX_LENT_S else lambda *_: None
+    for name, (proposer.MAX_SEALED_WORK_S, pooler.MAX_LENT_S, pooler.MIN_LEAD) in RULES.items():
         waits_s, poolings = zip(*map(burst, range(SEEDS)), strict=True)
         print(
             f"{name:30} p99",

@@ -106,7 +106,7 @@ async def burst(world, monkeypatch):
 def test_a_reducer_with_few_jobs_pools_some_of_its_siblings(monkeypatch):
     async def scenario(world):
         pooled = await burst(world, monkeypatch)
-        assert pooled["n0/0"] <= 46 and pooled.total() <= 64
+        assert pooled["n0/0"] <= 28 and pooled.total() <= 64
 
     run(scenario)
 

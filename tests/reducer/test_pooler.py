@@ -20,12 +20,12 @@ def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_poo
         for key in range(40):
             asker = SimpleNamespace(job=SimpleNamespace(key=key), needs=lambda _, key=key: key % 2)
             one.add(asker, SimpleNamespace(entry=entry_of(), reports=Reports()))
-        for _ in range(10):
+        for _ in range(50):
             await asyncio.sleep(0)
             events.append("|")
 
     asyncio.run(main())
-    assert "".join(events).strip("|").split("|") == ["xxxx"] * 5
+    assert "".join(events).replace("|", " ").split() == ["xxxx"] * 5
 
 
 def test_a_busy_loop_with_a_crowd_to_pool_still_has_the_turns_for_a_submit_before_its_repeat(monkeypatch):

@@ -80,7 +80,7 @@ class Driver:
         on_result: Callable[[int, Closed], None],
     ) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
-        self.pooler = Pooler(self._on_pooled, peers, ports, tasks, replica.state)
+        self.pooler = Pooler(self._on_pooled, peers, ports, tasks, replica.state, self.proposer.count_queued)
         self._blob_transfer = BlobTransfer(replica, peers, ports, tasks, self.flush, self.durable)
         self._fillings = Fillings(replica.state, tasks, ports.clock.now)
         self._resends = Resends(replica.state, tasks, ports.clock.now)
@@ -335,6 +335,7 @@ class Driver:
             self._snapshots.when_ready(asker.job.key, partial(self._on_snapshot, asker))
         while proposer.work.to_pool:
             self.pooler.add(*proposer.work.to_pool.pop(0))
+        self.pooler.offer_if_others_wait()
         while proposer.work.to_read:
             self._tasks.spawn(self._read(*proposer.work.to_read.pop()))
         if proposer.next_wake_at < self._timer_at:

@@ -1,7 +1,7 @@
-"""In a burst, a reducer that is running out of jobs to pool takes some from its siblings.
+"""In a burst, a reducer takes jobs to pool from the siblings that have more left than it has.
 
 A result is a pure function of its `Sealed` job, so any reducer of the same release may compute it. The lender
-keeps the job in its own queue too, and so never waits for the other. See journal/3163.
+keeps the job in its own queue too, and so never waits for the other. See journal/3163 and 5562.
 """
 
 from collections.abc import Awaitable, Callable
@@ -22,13 +22,13 @@ _decode_sealed = msgspec.msgpack.Decoder(Sealed).decode
 
 
 class Lending:
-    """`on_offer` gets a sibling that would pool some jobs."""
+    """`on_offer` gets a sibling that would pool some jobs, and the seconds of pooling that it has left."""
 
     def __init__(
         self,
         peers: Peers,
         release: str,
-        on_offer: Callable[[str], None],
+        on_offer: Callable[[str, float], None],
         conclude: Callable[[Sealed], Awaitable[Pooled]],
         state: State,
     ) -> None:
@@ -39,14 +39,14 @@ class Lending:
         peers.handle_extension(self._offer_name, self._take_offer)
         peers.handle_extension(self._pool_name, self._pool)
 
-    def offer(self) -> None:
+    def offer(self, left_s: float) -> None:
         peers = self._peers
-        offer = Extension(self._offer_name, peers.name.encode())
+        offer = Extension(self._offer_name, encode((peers.name, left_s)))
         if not peers.is_slow(peers.name):
             peers.tell_each((name, offer) for name in sorted(peers.siblings) if peers.is_live(name))
 
     async def _take_offer(self, body: bytes) -> bytes:
-        self._on_offer(body.decode())
+        self._on_offer(*msgspec.msgpack.decode(body))
         return b""
 
     async def pooled_by(self, sibling: str, sealed: Sealed, is_replica: bool) -> Closed:

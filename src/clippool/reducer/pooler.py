@@ -1,10 +1,16 @@
 """Pools sealed jobs, so that neither many small ones nor one heavy one holds up the event loop."""
 
 import asyncio
-from collections import deque
-from collections.abc import Callable
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
+from itertools import chain
+from operator import itemgetter
 
+from clippool.model.errors import Unavailable
 from clippool.protocol.consensus.rounds import Round
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job import costs
@@ -19,24 +25,39 @@ from clippool.reducer.tasks import Tasks
 # A submit takes a dozen turns of the loop, and its caller repeats it if they are long. With a smaller share,
 # jobs that end together queue here, which admission takes for overload. See journal/2190 and 2851.
 SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 2, 0.005, 0.015
+PAUSED_PASSES, MAX_PAUSE_S = 6, 0.003  # of the loop, between two turns
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 MAX_PASSED_SOURCES = 20_000
-# A busy sibling answers an offer in about so much time, and lends about so much work.
-OFFER_AT_S, MAX_LENT_S, MAX_JOBS = 0.02, 0.01, 4
+# A reducer offers at most this often, and only while so many of its siblings' jobs are sealed.
+OFFER_EVERY_S, MIN_OTHERS = 0.005, 2
+MAX_LENT_S, MAX_JOBS = 0.005, 4  # for one offer
+MIN_LEAD = 1.5  # times the borrower's work. Where all are equally far behind, loans would only add to it
+LOAN_TIMES = 6  # a loan is overdue after so many times its work
 MAX_LENT_BYTES = 8 * 2**20  # of one job, which is copied and encoded in one step
 
 
-_Waiting = tuple[float, Round, Sealed]  # with when it came
+@dataclass(eq=False)
+class _Waiting:
+    since: float
+    asker: Round
+    sealed: Sealed
+    work_s: float
+
+    @property
+    def key(self) -> int:
+        return self.asker.job.key
+
+    @property
+    def is_needed(self) -> bool:
+        return self.asker.needs(self.sealed)
 
 
 def _weight(sealed: Sealed) -> int:
     return costs.weight_of(sealed.entry.spec, sealed.reports)
 
 
-def _jobs_in(queue: deque[_Waiting], time_s: float) -> int:
-    """How many jobs like its last take that long, from one up to `MAX_JOBS`."""
-    each_s = costs.pooling_s((last := queue[-1][2]).entry.spec, _weight(last)) if queue else time_s
-    return min(max(int(time_s / each_s), 1), MAX_JOBS)
+def _pooling_s(sealed: Sealed) -> float:
+    return costs.pooling_s(sealed.entry.spec, _weight(sealed))
 
 
 def _may_lend(sealed: Sealed) -> bool:
@@ -60,11 +81,17 @@ class Pooler:
         ports: Ports,
         tasks: Tasks,
         state: State,
+        count_unsealed: Callable[[], int] = int,
     ) -> None:
-        self._lending = Lending(peers, ports.release, self._lend, self._conclude_borrowed, state)
-        self._lent: set[int] = set()  # the keys of some that wait
-        self._has_backlog = False  # since its last offer
-        self._borrowed = 0  # short jobs that it has yet to pool
+        self._lending = Lending(peers, ports.release, self._on_offer, self._conclude_borrowed, state)
+        self._state, self._count_unsealed = state, count_unsealed
+        self._lent: dict[int, float] = {}  # of some that wait, by key: when the loan is overdue
+        self._offers: dict[str, float] = {}  # that it has yet to answer
+        self._offered_at = -math.inf
+        self._owed_s = defaultdict[str, float](
+            float
+        )  # by sibling: the loans that its offers may not count yet
+        self._beside: list[float] = []  # the work of each short job that it has begun or borrowed
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
         self._waiting, self._short = deque[_Waiting](), deque[_Waiting]()
@@ -73,18 +100,18 @@ class Pooler:
 
     @property
     def delay_s(self) -> float:
-        return self._now() - self._waiting[0][0] if self._waiting else 0
+        return self._now() - self._waiting[0].since if self._waiting else 0
 
     def add(self, asker: Round, sealed: Sealed) -> None:
-        spec, reports = sealed.entry.spec, _weight(sealed)
-        if costs.is_light(spec, reports):
+        waiting = _Waiting(self._now(), asker, sealed, _pooling_s(sealed))
+        if waiting.work_s <= costs.MAX_LIGHT_S:
             if not self._waiting:
                 self._loop.call_soon(self._take_turn)
-            self._waiting.append((self._now(), asker, sealed))
-        elif costs.pooling_s(spec, reports) > MIN_LONG_S:
+            self._waiting.append(waiting)
+        elif waiting.work_s > MIN_LONG_S:
             self._tasks.spawn(self._pool_long(asker, sealed))
         else:
-            self._short.append((self._now(), asker, sealed))
+            self._short.append(waiting)
             self._tasks.spawn(self._pool_short())
 
     def _conclude(self, sealed: Sealed) -> Pooled:
@@ -93,27 +120,45 @@ class Pooler:
         except Exception as error:
             return error
 
+    def _next_of(self, queue: deque[_Waiting]) -> _Waiting:
+        """One that it has lent goes last, unless the loan is overdue."""
+        now, lent = self._now(), self._lent
+        one = next((one for one in queue if lent.get(one.key, now) <= now), queue[0])
+        queue.remove(one)
+        lent.pop(one.key, None)
+        return one
+
     def _take_turn(self) -> None:
         now = self._now()
-        others_s = now - max(self._waiting[0][0], self._turn_ended_at)
+        others_s = now - max(self._waiting[0].since, self._turn_ended_at)
         until = now + min(max(SHARE * others_s, MIN_TURN_S), MAX_TURN_S)
         while self._waiting and self._now() < until:
-            _, asker, sealed = self._waiting.popleft()
-            self._lent.discard(asker.job.key)
-            if asker.needs(sealed):
-                self._on_pooled(asker.job.key, sealed, self._conclude(sealed))
+            if (one := self._next_of(self._waiting)).is_needed:
+                self._on_pooled(one.key, one.sealed, self._conclude(one.sealed))
         self._turn_ended_at = self._now()
         if self._waiting:
-            self._loop.call_soon(self._take_turn)
-        self._offer_if_running_out()
+            self._loop.call_soon(self._pause, PAUSED_PASSES)
+
+    def _pause(self, passes: int) -> None:
+        """A call takes several passes of the loop, and would otherwise wait for a job's pooling in each."""
+        if passes and self._now() < self._turn_ended_at + MAX_PAUSE_S:
+            self._loop.call_soon(self._pause, passes - 1)
+        else:
+            self._take_turn()
 
     async def _pool_short(self) -> None:
         async with self._short_thread:
-            _, asker, sealed = self._short.popleft()
-            self._lent.discard(asker.job.key)
-            self._offer_if_running_out()
-            if asker.needs(sealed):
-                self._on_pooled(asker.job.key, sealed, await self._conclude_beside(sealed))
+            if (one := self._next_of(self._short)).is_needed:
+                with self._counting(one.work_s):
+                    self._on_pooled(one.key, one.sealed, await self._conclude_beside(one.sealed))
+
+    @contextmanager
+    def _counting(self, work_s: float) -> Iterator[None]:
+        self._beside.append(work_s)
+        try:
+            yield
+        finally:
+            self._beside.remove(work_s)
 
     async def _pool_long(self, asker: Round, sealed: Sealed) -> None:
         async with self._long_thread:
@@ -132,43 +177,64 @@ class Pooler:
 
     # Lending
 
-    def _offer_if_running_out(self) -> None:
-        has_backlog = any(len(one) > _jobs_in(one, OFFER_AT_S) for one in (self._waiting, self._short))
-        had_backlog, self._has_backlog = self._has_backlog, has_backlog or bool(self._lent)
-        if had_backlog and not self._has_backlog:
-            self._lending.offer()
+    def _own(self) -> list[_Waiting]:
+        """Those that wait, and that it has not lent."""
+        waiting = chain(self._waiting, self._short)
+        return [one for one in waiting if one.key not in self._lent and one.is_needed]
+
+    def _left_s(self, own: list[_Waiting]) -> float:
+        """The jobs that wait to be sealed are taken to be like these."""
+        unsealed_s = self._count_unsealed() * own[-1].work_s if own else 0
+        return sum(one.work_s for one in own) + sum(self._beside) + unsealed_s
+
+    def offer_if_others_wait(self) -> None:
+        others = len(self._state.burst) - len(self._waiting) - len(self._short) - len(self._beside)
+        if others >= MIN_OTHERS and self._now() > self._offered_at + OFFER_EVERY_S:
+            self._offered_at = self._now()
+            self._lending.offer(self._left_s(self._own()))
 
     async def _conclude_borrowed(self, sealed: Sealed) -> Pooled:
-        if costs.is_light(sealed.entry.spec, _weight(sealed)):
-            self._tasks.once("offering to pool", self._offer_again)
-            return self._conclude(sealed)
-        self._borrowed += 1
         try:
-            async with self._short_thread:
-                if self._borrowed == 1:
-                    self._tasks.once("offering to pool", self._offer_again)
-                return await self._conclude_beside(sealed)
+            if (work_s := _pooling_s(sealed)) <= costs.MAX_LIGHT_S:
+                return self._conclude(sealed)
+            with self._counting(work_s):
+                async with self._short_thread:
+                    return await self._conclude_beside(sealed)
         finally:
-            self._borrowed -= 1
+            self._loop.call_soon(self.offer_if_others_wait)
 
-    async def _offer_again(self) -> None:
-        if not self._has_backlog:
-            self._lending.offer()
+    def _on_offer(self, sibling: str, left_s: float) -> None:
+        """A sibling's latest offer replaces any that came while this loop was busy."""
+        if not self._offers:
+            self._loop.call_soon(self._lend)
+        self._offers[sibling] = left_s
 
-    def _lend(self, sibling: str) -> None:
-        """Only the last third of a queue, since other siblings may offer too."""
-        for queue in self._waiting, self._short:
-            own = [
-                (asker, sealed)
-                for _, asker, sealed in queue
-                if asker.job.key not in self._lent and asker.needs(sealed) and _may_lend(sealed)
-            ]
-            for _ in range(min(len(own) // 3, _jobs_in(queue, MAX_LENT_S))):
-                asker, sealed = own.pop()
-                self._lent.add(asker.job.key)
-                self._tasks.spawn(self._pool_at(sibling, asker, sealed))
+    def _lend(self) -> None:
+        """To the idlest first, for as long as that brings the later of their two ends sooner."""
+        offers, self._offers, own = self._offers, {}, self._own()
+        left_s, spare = self._left_s(own), [one for one in own[1:] if _may_lend(one.sealed)]
+        for sibling, their_s in sorted(offers.items(), key=itemgetter(1)):
+            spare.sort(key=lambda one: sibling in one.asker.placement.reducers)  # those need not travel
+            lent_s, their_s = 0.0, their_s + self._owed_s[sibling]
+            for _ in range(min(len(spare), MAX_JOBS)):
+                work_s = spare[-1].work_s
+                if lent_s >= MAX_LENT_S or left_s <= MIN_LEAD * (their_s + lent_s) + 1.5 * work_s:
+                    break
+                one, left_s, lent_s = spare.pop(), left_s - work_s, lent_s + work_s
+                self._lent[one.key] = self._now() + LOAN_TIMES * max(work_s, MAX_TURN_S)
+                self._owed_s[sibling] += work_s
+                self._tasks.spawn(self._pool_at(sibling, one))
 
-    async def _pool_at(self, sibling: str, asker: Round, sealed: Sealed) -> None:
-        closed = await self._lending.pooled_by(sibling, sealed, sibling in asker.placement.reducers)
-        if asker.needs(sealed):
-            self._on_pooled(asker.job.key, sealed, closed)
+    async def _pool_at(self, sibling: str, one: _Waiting) -> None:
+        try:
+            closed = await self._lending.pooled_by(
+                sibling, one.sealed, sibling in one.asker.placement.reducers
+            )
+        except Unavailable:
+            if one.key in self._lent:
+                self._lent[one.key] = -math.inf
+            return
+        finally:
+            self._owed_s[sibling] -= one.work_s
+        if one.is_needed:
+            self._on_pooled(one.key, one.sealed, closed)

@@ -14,6 +14,9 @@ class Burst:
         self._sealed: set[int] = set()
         self._seen_at = -math.inf
 
+    def __len__(self) -> int:
+        return len(self._sealed)
+
     def note_sealed(self, key: int, now: float) -> None:
         self._sealed.add(key)
         self.is_on(now)

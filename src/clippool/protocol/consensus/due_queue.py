@@ -8,8 +8,8 @@ class DueQueue:
         self._since: OrderedDict[int, float] = OrderedDict()  # by key, the oldest first
         self._by_owner: OrderedDict[str | None, deque[int]] = OrderedDict()  # whose turn is next comes first
 
-    def __bool__(self) -> bool:
-        return bool(self._since)
+    def __len__(self) -> int:
+        return len(self._since)
 
     def __contains__(self, key: int) -> bool:
         return key in self._since

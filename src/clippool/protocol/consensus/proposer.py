@@ -97,6 +97,10 @@ class Proposer:
     def _has_more_to_review(self) -> bool:
         return bool(self._out.changed or (self._queue and self._sealing.has_room))
 
+    def count_queued(self) -> int:
+        """The due jobs that wait to be sealed."""
+        return len(self._queue)
+
     def delay_s(self, now: float) -> float:
         """How long the oldest job in the queue has waited to be sealed."""
         return self._queue.longest_wait_s(now)
