@@ -58,9 +58,9 @@ class Rig:
 
     defaults: ClassVar[dict] = {"reducers": 1, "node_cores": 0, "tick_s": 0, "logs": None}
 
-    def __init__(self, nodes=3, prefix=(), tuning=None):
-        """`prefix` goes before each node's command."""
-        self._nodes, self._prefix, self._tuning = nodes, prefix, tuning
+    def __init__(self, nodes=3, prefix=(), tuning=None, sandbox=None):
+        """`prefix` goes before each node's command. A `sandbox` gives each node a network."""
+        self._nodes, self._prefix, self._tuning, self._sandbox = nodes, prefix, tuning, sandbox
         self._stack, self._is_over = ExitStack(), threading.Event()
         self._load, self._cpu_s, self.peak_mb = [], defaultdict(dict), 0.0
 
@@ -76,7 +76,12 @@ class Rig:
             stack.callback(self._keep_logs)
             self.cluster = stack.enter_context(
                 LocalCluster(
-                    self.folder / "cluster", self._nodes, reducers, self._tuning, prefix=lambda _: prefix
+                    self.folder / "cluster",
+                    self._nodes,
+                    reducers,
+                    self._tuning,
+                    hosts=self._sandbox and list(self._sandbox.addresses.values()),
+                    prefix=lambda name: prefix + (self._sandbox.prefix(name) if self._sandbox else []),
                 )
             )
             os.environ.update(self.cluster.env())

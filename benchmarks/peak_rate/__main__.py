@@ -25,6 +25,7 @@ import psutil
 import uvloop
 
 import clippool
+from benchmarks.hard import slow_disk
 from benchmarks.peak_rate import faults, table
 from benchmarks.peak_rate.fleet import Board, Fleet
 from benchmarks.peak_rate.team import Team
@@ -76,7 +77,8 @@ def start_site(options, stack):
 
     def prefix(name):
         words = ["taskset", "-c", options.cluster_cpus] if options.cluster_cpus else []
-        words += faults.slow_disk_prefix(folder, name) if options.fault == "slow-disk" else []
+        if options.fault == "slow-disk":
+            words += slow_disk.prefix(folder / f"{name}.slow", faults.SLOW_SYNC_S)
         return words + (sandbox.prefix(name) if sandbox else [])
 
     hosts = sandbox and list(sandbox.addresses.values())

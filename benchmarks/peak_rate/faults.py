@@ -1,27 +1,9 @@
 """What may befall the node that leads the first task. Each is a generator that yields how long to wait."""
 
-import subprocess
 import time
 
 SLOW_SYNC_S, STARVED_SHARE, STARVED_PERIOD_S, MOVE_EVERY_S = 0.25, 0.1, 0.1, 3.0
 SURGE = 7  # times the slots. That is five times capacity, for a fleet that used 70% of it
-SLOW_SYNC = """
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static void hold(void) { if (!access(getenv("SLOW_FLAG"), F_OK)) usleep(MICROSECONDS); }
-int fsync(int file) { hold(); return syscall(SYS_fsync, file); }
-int fdatasync(int file) { hold(); return syscall(SYS_fdatasync, file); }
-""".replace("MICROSECONDS", str(round(SLOW_SYNC_S * 1e6)))
-
-
-def slow_disk_prefix(folder, name):
-    """For a node whose syncs are to be slow while its flag exists."""
-    if not (library := folder / "slow.so").exists():
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SLOW_SYNC.encode(), check=True
-        )
-    return ["env", f"LD_PRELOAD={library}", f"SLOW_FLAG={folder / name}.slow"]
 
 
 def kill(site, name, for_s):
