@@ -135,7 +135,7 @@ def test_each_call_needs_its_role(api, cluster):
         ("PUT", f"/v1/jobs/{new_id()}", {"shards": 1, "deadline_s": 60}, {"submit"}),
         ("POST", "/v1/reports", {"reports": [report(job, 0)]}, {"report"}),
         ("POST", f"{path}/failures", {"shard": 1, "error": "x"}, {"report"}),
-        ("POST", f"{path}/spent", {"meter": "m", "spent": {"tokens": 7}}, {"report", "submit"}),
+        ("POST", f"{path}/spent", {"meter": "m", "spent": {"tokens": 7}}, {"report"}),
         ("POST", f"{path}/close", None, {"submit"}),
         ("POST", f"{path}/cancel", None, {"submit"}),
         ("GET", path, None, {"submit", "read"}),

@@ -41,4 +41,4 @@ def routes(reducer: Reducer) -> list[Route]:
                 return Response(b"{}")
         raise Conflict(f"job {job_id} is closed, so its result cannot have this")
 
-    return [Route("POST", "/v1/jobs/{id}/spent", ("report", "submit"), record)]
+    return [Route("POST", "/v1/jobs/{id}/spent", "report", record)]
