@@ -20,6 +20,7 @@ from clippool.ledger.record import read_findings
 from clippool.model.draws import DRAW
 from clippool.model.errors import Unavailable
 from clippool.model.rows import Rows
+from clippool.pooling.strata import have_peers
 from clippool.protocol.consensus.burst import Patience
 from clippool.protocol.job.job import headline_column
 from clippool.protocol.reports.sources import Folds
@@ -138,6 +139,10 @@ class Record:
         folds = Folds(spec, reports, only_complete=True)
         rows, owner, column = folds.figures.array, closed.summary.owner, headline_column(spec)
         at = rows["values"][:, column, 2].nonzero()[0]
+        if spec.strata:
+            stratum = np.array(spec.strata)[spec.group_index()[rows["shard"][at]]]
+            if not len(at := at[have_peers(stratum, rows["worker"][at])]):
+                return
         most = MAX_REPORTS
         if (rollouts := rows["values"][at, column, 2].sum()) > MAX_ROLLOUTS and folds.has_shared:
             most = min(most, math.ceil(len(at) * MAX_ROLLOUTS / rollouts))

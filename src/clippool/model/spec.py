@@ -31,6 +31,7 @@ Seconds = Annotated[float, Meta(gt=0, le=limits.MAX_DEADLINE_S)]
 DEFAULT_MIN_COVERAGE = 0.98
 FORMAT = 14  # the latest format of specs, messages and records that this release knows
 PLAN_FORMAT = 8  # before it, `rollouts_per_shard` was only the most that a shard had
+PLACING_FORMAT = 14
 
 JOB_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _REDUNDANCY = re.compile(r"(none|hedge)|replicate:([2-9])|parity:([0-9]{1,2})\+([1-8])")
@@ -215,6 +216,14 @@ class Spec(_Fields, frozen=True):
         """All that a worker must have, by place in `list(groups)`. With no groups there is one entry."""
         further = self.group_needs or {}
         return [frozenset((*self.needs, *further.get(name, ()))) for name in self.groups or [""]]
+
+    @property
+    def strata(self) -> tuple[int, ...]:
+        """For each group, the place of the first that has the same needs. It is empty if all have."""
+        firsts: dict[frozenset[str], int] = {}
+        needs = self.needs_by_group if self.group_needs else ()
+        places = tuple(firsts.setdefault(own, at) for at, own in enumerate(needs))
+        return places if len(firsts) > 1 else ()
 
     def name_of(self, shard: int) -> str | None:
         return self.shard_names[shard] if self.shard_names and shard < len(self.shard_names) else None

@@ -75,6 +75,7 @@ def arguments_of(spec: Spec) -> dict[str, Any]:
         "is_scheduled": bool(spec.task),
         "own_scores": spec.own_scores,
         "equal_groups": spec.equal_groups,
+        "strata": spec.strata,
     }
 
 
@@ -98,6 +99,7 @@ def pool_counted(
     is_scheduled: bool = False,
     own_scores: bool = False,
     equal_groups: bool = False,
+    strata: tuple[int, ...] = (),
     judged: Collection[str] = (),
     is_look: bool = False,
     doubted: frozenset[str] = frozenset(),
@@ -118,7 +120,7 @@ def pool_counted(
     if group is not None and len(group_names):
         planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]
     else:  # it has no groups to weigh alike, so it must not ask that of a job paired with it
-        equal_groups = False
+        equal_groups, strata = False, ()
     plan = Plan(
         total_shards,
         () if of_report is None else tuple(group_names),
@@ -136,7 +138,7 @@ def pool_counted(
     most_rollouts = max_rollouts_per_shard or rollouts_per_shard
     is_uneven = bool(max_rollouts_per_shard and not rollouts_per_shard)
     settings = Settings(
-        most_rollouts, weighting, assignment, own_scores, equal_groups, is_look, doubted, is_uneven
+        most_rollouts, weighting, assignment, own_scores, equal_groups, is_look, doubted, is_uneven, strata
     )
     return pool_planned(
         shard,

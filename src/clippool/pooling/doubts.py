@@ -22,7 +22,7 @@ from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask,
 from clippool.pooling.rollout_doubts import add_rollout_readings
 from clippool.pooling.sampling_error import Errors, Reading
 from clippool.pooling.shifts import LYING_SHARE, Shifts
-from clippool.pooling.suites import ENOUGH_WITNESSES
+from clippool.pooling.suites import ENOUGH_WITNESSES, in_groups
 from clippool.pooling.survey import ABSURD_N, HERE, Survey, median, ordered
 from clippool.pooling.trust import FAR_MEDIANS, FENCE, NEAR
 
@@ -186,7 +186,10 @@ def _if_excused_are_broken(interval: Interval) -> None:
 def _if_spared_workers_are_broken(interval: Interval) -> None:
     """A worker whose reports are all far may be broken, though chance makes too many such to cut it."""
     fit = interval.fit
-    trust = fit.judge.reports.each(fit.judge.doubted())
+    trust, reports = fit.judge.doubted(), fit.judge.reports
+    if fit.judge.survey.settings.strata and reports.groups.several and isinstance(trust, np.ndarray):
+        trust = np.maximum(trust, in_groups(fit.judge, 1 - reports.each(trust)))
+    trust = reports.each(trust)
     interval.consider("workers_counted", trust < fit.kept_alone, trust)
 
 
@@ -329,7 +332,7 @@ def _if_far_reports_gather(interval: Interval) -> None:
         level = max(least, survey.distances[-1 - int(LYING_SHARE * reports.count)])
         far = (survey.distance > level) & (fit.kept > 0)
         if reports.groups.several:  # a far group accounts for them, unless it is one worker's word
-            far &= interval.alone | (
+            far &= interval.alone & (not survey.settings.strata) | (
                 survey.distance > FAR_MEDIANS * reports.groups.each(fit.judge.medians(HERE))
             )
         # A suite's reports gather in any case, and have a reading of their own.

@@ -20,6 +20,7 @@ from clippool.pooling.mean import mean_of, mean_size
 from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.sampling_error import Errors, Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
+from clippool.pooling.strata import are_unopposed, strata_of
 from clippool.pooling.trust import Judge
 
 ALONE = 0.75  # of a group's weight: with more, the group is one worker's word
@@ -110,9 +111,12 @@ class Interval:
 
         Those above the rest may be honest and those below not, so each side is also read alone.
         """
+        fit, reports = self.fit, self.fit.judge.reports
+        if strata := fit.judge.survey.settings.strata:
+            suspects = undecided & (kept < fit.kept)
+            undecided = undecided & ~are_unopposed(strata_of(reports, strata), reports.worker, suspects)
         if not count(undecided):
             return
-        fit, reports = self.fit, self.fit.judge.reports
         self.undecided |= undecided
         if cause in ("workers_counted", "outvoted"):
             self.suspected |= undecided & (kept < fit.kept)

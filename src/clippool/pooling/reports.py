@@ -39,6 +39,7 @@ class Settings(Struct, frozen=True):
     is_look: bool = False  # the plan is a sample of a job's, whose groups have more shards
     doubted: frozenset[str] = frozenset()  # workers whose scores in other jobs were unlike the rest
     is_uneven: bool = False  # its plan is of shards that differ in size
+    strata: tuple[int, ...] = ()  # by group, if they differ in the workers that may run them
 
 
 def numbered(keys: Ints) -> Ints:

@@ -13,6 +13,7 @@ from clippool.pooling.counted import pool_counted
 from clippool.pooling.interval import Interval
 from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import MAX_N, Floats, Mask, Range
+from clippool.pooling.strata import have_peers, strata_of
 
 
 class Side(NamedTuple):
@@ -115,6 +116,9 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
     others.pop(trusted.tobytes(), None)
     if survey.settings.own_scores:  # they are facts, whoever sent them
         worker = np.zeros_like(worker)
+    elif strata := survey.settings.strata:
+        has_peers = have_peers(strata_of(survey.reports, strata), survey.reports.worker)
+        worker = worker * by_shard(has_peers, True)
     (least, most), scored = extremes, np.minimum(n / np.maximum(ran, 1), 1)
     correction = by_shard(fit.influence, 0.0)
     known = (np.nan_to_num(estimate) + correction) * scored

@@ -138,6 +138,9 @@ class Judge:
             if groups.several:
                 common = max(common, most(self.medians(side)))
             third = max(third, min(second, WITNESSES * (common + side * survey.drift)))
+        if survey.settings.strata and groups.several:  # a group's only worker may be all that could run it
+            medians = self.medians(side) * (groups.counts + side >= WITNESSES)
+            third = max(third, WITNESSES * (most(medians) + side * survey.drift))
         return max(self.fence[side], VOTES * third)
 
     @cached_property
