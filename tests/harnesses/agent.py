@@ -38,7 +38,7 @@ def note(name, state):
 def mock_output(messages, tools, tool_choice, config):
     """With no usage, Inspect would download a tokenizer to count it."""
     output = ModelOutput.from_content(MODEL, "no" if config.temperature else "yes")
-    output.usage = ModelUsage()
+    output.usage = ModelUsage(total_tokens=10, total_cost=0.01)
     return output
 
 

@@ -73,6 +73,7 @@ def test_more_epochs_run_only_the_new_ones(client, name, tmp_path, kind):
     job = run(task(kind), f"{name}-16", client=client, epochs=16, spec={"from_job": name}, **ids)
     assert sorted(noted("started")) == [(id, epoch) for id in (1, 2, 5, 6) for epoch in range(1, 17)]
     assert (job.result(60).rollouts, job.result().redrawn) == (64, {})
+    assert job.result().spent == {"tokens": 640, "dollars": 0.64}
     assert_same_numbers(job, as_json("pool", tmp_path / "logs")[0])
 
 

@@ -58,11 +58,13 @@ def test_one_worker_runs_a_sweep_with_each_jobs_options_and_then_more_epochs(cli
     hire(*kinds, concurrency=64)
     results = [job.result(90) for job in jobs]
     assert hot.result(90).estimate == 0
+    assert [one.spent for one in (*results, hot.result())] == [{"tokens": 320, "dollars": 0.32}] * 4
     assert read_eval_log(hot.rollouts()[0].uri).eval.model == "mockllm/hot"
     assert jobs[1].status().spec.labels == {"sweep": name, "task": "max", "model": MODEL}
 
     more = client.submit(f"{name}-more", from_job=jobs[2].id, **run.spec(MODEL, task="even", epochs=6))
     assert more.result(90).estimate == pytest.approx(1 / 3)
+    assert more.result().spent == {"tokens": 480, "dollars": 0.48}
     assert sorted(noted("started")[128:]) == [(id, epoch) for id in range(1, 9) for epoch in (5, 6)]
     pooled, _ = as_json("pool", *{one.uri for one in more.rollouts()})
     assert (pooled["estimate"], pooled["rollouts"]) == (pytest.approx(1 / 3), 48)

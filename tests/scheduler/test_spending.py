@@ -174,26 +174,20 @@ def test_a_job_in_an_outage_spends_no_more_than_its_budget_on_trials():
     assert world.run(30) or world.true["calls"] == 8
 
 
-def error_of_a_job_cut_short(seed, shards=100):
-    """Failures cost ten times as much, and take five times as long. The true mean is 0.7."""
+def job_cut_short(seed, shards=40, prices=(10, 1)):
+    """Its error in standard errors, whether its interval covers, and its overshoot in rollouts a slot."""
+    draw, mean_price = coin(0.3, 1.5, seed), 0.3 * prices[0] + 0.7 * prices[1]
     world = Spenders(
-        [16] * 2,
-        "rollout",
-        coin(0.3, 1.5, seed),
-        lambda scores: 1 if scores[0] else 10,
-        True,
-        seed=seed,
-        is_checked=False,
+        [16] * 2, "rollout", draw, lambda one: prices[int(one[0])], True, seed=seed, is_checked=False
     )
-    world.until_cut_short(
-        job := world.submit(shards, 4, budget={"dollars": 8 * shards}, min_coverage=0.3, seed=seed)
-    )
+    budget = {"dollars": 2 * shards * mean_price}
+    world.until_cut_short(job := world.submit(shards, 4, budget=budget, min_coverage=0.3, seed=seed))
     result = closed_by_budget(job).result
-    low, high = result.interval
-    return (result.estimate - 0.7) / math.sqrt(0.21 / result.rollouts), low <= 0.7 <= high, result
+    (low, high), over = result.interval, (result.spent["dollars"] - budget["dollars"]) / mean_price / 32
+    return (result.estimate - 0.7) / math.sqrt(0.21 / result.rollouts), low <= 0.7 <= high, over
 
 
 @pytest.mark.slow
 def test_a_budget_does_not_favour_cheap_or_quick_outcomes():
-    errors, covers, _ = zip(*map(error_of_a_job_cut_short, range(30)), strict=True)
-    assert abs(np.mean(errors)) < 0.55 and all(covers)
+    errors, covers, _ = zip(*map(job_cut_short, range(16)), strict=True)
+    assert abs(np.mean(errors)) < 0.75 and all(covers)

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 import clippool
+from tests import commands
 from tests.worker.crew import TIMEOUT_S, Crew
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
@@ -72,6 +73,8 @@ def test_a_budget_closes_a_job_as_incomplete_and_a_larger_one_carries_it_on(clus
         first = job.status().result
         assert first.closed_by == "budget" and 2 <= first.spent["dollars"] <= 2.3
         assert (first.spent["tokens"], first.unmetered_draws) == (100 * first.rollouts_run, 0)
+        for verb in "status", "verify":
+            assert f"{first.spent['tokens']:,.0f} tokens" in commands.run(verb, job.id, env=cluster.env())[1]
         same = crew.client.submit(f"{job.id}-same", from_job=job.id)
         with pytest.raises(clippool.Incomplete, match="its budget was spent"):
             same.result(TIMEOUT_S)
@@ -115,3 +118,17 @@ def test_bad_amounts_and_budgets_are_refused(cluster):
         for per_s in 0, -1, math.nan, math.inf, 1e7, "1", None:
             with pytest.raises(clippool.Invalid, match="per_s"):
                 client.set_limit("bad-rate", per_s=per_s)
+
+
+def test_the_commands_set_a_rate_and_a_budget(cluster):
+    def run(words):
+        return commands.run(*words.split(), env=cluster.env())
+
+    assert run("limits set by-command --per-s 2.5")[0] == 0
+    assert "2.5" in run("limits list")[1]
+    submit = "submit by-command --task a:b --shards 1 --deadline-s 60 --budget"
+    assert "UNIT=N" in run(f"{submit} 50")[2] and run(f"{submit} dollars=50 --budget tokens=1e6")[0] == 0
+    with clippool.Client(cluster.urls, cluster.token) as client:
+        assert (client.limits()["by-command"], client.rates()["by-command"]) == (None, 2.5)
+        assert client.job("by-command").status().spec.budget == {"dollars": 50, "tokens": 1e6}
+        client.job("by-command").cancel()

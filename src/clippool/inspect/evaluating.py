@@ -26,6 +26,7 @@ Stamp = dict[str, Any]
 # It is awaited before each run of a sample, and gives the stamp for that run's metadata, or None to skip it.
 Admit = Callable[[Run, ActiveSample], Awaitable[Stamp | None]]
 OnEnd = Callable[[Run, Epoch], None]
+OnSpent = Callable[[Amounts], object]
 
 _stamp: ContextVar[Stamp | None] = ContextVar("stamp", default=None)  # until the sample's state exists
 
@@ -37,9 +38,10 @@ class _Gate:
     """
 
     def __init__(
-        self, admit: Admit, on_end: OnEnd, own: EarlyStopping | None, stages: Stages = UNHEARD
+        self, admit: Admit, on_end: OnEnd, own: EarlyStopping | None, stages: Stages, on_spent: OnSpent
     ) -> None:
         self._admit, self._on_end, self._own, self._stages = admit, on_end, own, stages
+        self.note_spent = on_spent
         self._at_work: set[Run] = set()  # in their solvers or scorers
         self._running: set[Run] = set()
         self.error: Exception | None = None  # Inspect would only log a hook's
@@ -59,9 +61,6 @@ class _Gate:
     def note_start(self, run: Run) -> None:
         self._at_work.add(run)
         self._stages.note_start()
-
-    def note_spent(self, amounts: Amounts) -> None:
-        self._stages.note_spent(amounts)
 
     def note_scored(self, state: TaskState) -> None:
         self._at_work.discard((str(state.sample_id), state.epoch))
@@ -141,9 +140,12 @@ def evaluate(
     admit: Admit,
     on_end: OnEnd,
     stages: Stages = UNHEARD,
+    on_spent: OnSpent | None = None,
 ) -> EvalLog:
     """`stamp` goes in the log's metadata. Once a callback has raised, no more starts, and this raises too."""
-    task.early_stopping = gate = _Gate(admit, on_end, task.early_stopping, stages)
+    task.early_stopping = gate = _Gate(
+        admit, on_end, task.early_stopping, stages, on_spent or stages.note_spent
+    )
     if stages is not UNHEARD:
         before_cleanup(task, gate.note_scored)
     task.metadata = (task.metadata or {}) | {STAMP: stamp}

@@ -65,7 +65,9 @@ class _Evaluation:
             return True
         job, task = self._saver.job, self._plan.with_only(task, dict.fromkeys(id for id, _ in self._places))
         stamp = {"job": job.id, "from_job": job.spec.from_job}
-        is_whole = evaluate(task, options, stamp, self._admit, self._add).status == "success"
+        ended = evaluate(task, options, stamp, self._admit, self._add, on_spent=self._saver.tab.add)
+        self._saver.tab.tell()
+        is_whole = ended.status == "success"
         for place in self._open.keys() - self._unwanted if is_whole else ():
             if any(
                 self._starts[run] and run[1] not in self._open[place] for run in self._plan.runs_of(*place)
@@ -134,6 +136,8 @@ class _Evaluation:
             self._faulty[place] = outcome, ended
             self._fail(place[0], first_error(epochs) or "a rollout has no score")
             return
+        if not self._open:  # the job may close on this rollout
+            self._saver.tab.tell()
         try:
             self._saver.save(place, outcome)
         except Invalid as error:

@@ -10,6 +10,7 @@ from clippool.client.api.wanted import Batch
 from clippool.client.errors import Undelivered, body_of
 from clippool.formats.readers.inspect_scores import Scores
 from clippool.inspect.plan import Plan
+from clippool.inspect.usage import Tab
 from clippool.model.errors import Invalid, NotFound
 from clippool.model.job import Job
 from clippool.model.provenance import RETRIED, LostDraw
@@ -40,6 +41,7 @@ class Saver:
     def __init__(self, plan: Plan, client: Client, job: Job, reporter: Reporter) -> None:
         self._plan, self._client, self._reporter = plan, client, reporter
         self.job, self._handle = job, client.job(job.id)
+        self.tab = Tab(self._handle)
         self.takes_singles = self._takes_lost = True
         try:
             self._handle.wanted_rollouts([])
@@ -84,6 +86,7 @@ class Saver:
 
         This blocks until the record is saved, so whoever resumes the job knows of every draw that started.
         """
+        self.tab.tell(may_wait=True)
         if not self.takes_singles:
             return True
         self._tell_sizes([place[0]])

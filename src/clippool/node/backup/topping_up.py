@@ -180,9 +180,10 @@ def _copies(
     yield Copy(key, entry, saved, Reports(), Note(redos=asked, deadline_s=deadline_s), 0)
     standings = [(redos, note) for redos, note in standings if len(redos) <= len(saved)]
     for redos, note in standings:
-        yield Copy(key, entry, redos, Reports(), replace(note, map_ended=False, cancelled=False), 0)
+        lasting = replace(note, map_ended=False, cancelled=False, is_over_budget=False)
+        yield Copy(key, entry, redos, Reports(), lasting, 0)
     for some in reports:
         yield Copy(key, entry, saved, some, Note(), 0)
     for redos, note in standings:
-        if note.map_ended or note.cancelled:
+        if note.map_ended or note.cancelled or note.is_over_budget:
             yield Copy(key, entry, redos, Reports(), note, 0)
