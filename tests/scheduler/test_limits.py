@@ -240,3 +240,18 @@ def test_a_service_that_refuses_over_half_of_all_rollouts_slows_no_job():
     world = Script([32], lambda *_: LATER if world.random.random() < 0.6 else 1)
     world.submit(400)
     assert world.end() < 1.6 * 400 / 32
+
+
+@pytest.mark.parametrize("has_rival", [False, True])
+def test_a_job_that_only_a_slow_worker_may_run_gets_its_share_of_a_limit(has_rival):
+    world = Limited([8] * 4, lambda worker, held: about(1 if worker else 30)(worker, held), {"x": 6})
+    world.submit(600)
+    world.until(lambda: (world.scheduler._state.workers.slowness > 1).any())
+    world.finish()
+    if has_rival:
+        world.submit(100_000, limits=("x",))
+        world.run(5)
+    job = world.submit(2, limits=("x",))
+    job.without = frozenset("123")
+    world.load(job)
+    assert world.until(lambda: len(world.starts_of(job)) == 2, 60) < 10

@@ -28,7 +28,7 @@ from clippool.scheduler.columns import cut, sizes_of
 from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.scheduler.scheduler import Scheduler
 
-QUIET_TURN_S, IDLE_TURN_S = 0.1, 1.0  # with no news: while it has jobs, and while it has none
+QUIET_TURN_S = 0.1  # with no news, while it has jobs
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
 MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
@@ -112,7 +112,7 @@ class Leader:
 
     def _turn(self, now: float) -> None:
         self._turned_at, self._has_news, busy_s = now, False, self._busy_s()
-        self._turn_in(QUIET_TURN_S if self.jobs else IDLE_TURN_S)
+        self._turn_in(QUIET_TURN_S if self.jobs else self.scheduler.idle_s)
         if self._inbox:
             self._hear(self._take_inbox(), now)
         if self._inbox:

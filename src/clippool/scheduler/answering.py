@@ -3,7 +3,7 @@
 import numpy as np
 
 from clippool.model.text_spans import gather_text
-from clippool.scheduler import pace
+from clippool.scheduler import resting
 from clippool.scheduler.columns import Array, are_first, grouped, ranks, sizes_of, totals, where
 from clippool.scheduler.interface import Messages
 from clippool.scheduler.state import State
@@ -38,16 +38,16 @@ def answers(state: State, now: float) -> Messages:
         rows = rows.compress(is_sent)
         if state.has_shard_workers:  # a run's grants go in order
             rows = rows.take(np.lexsort((draws.rollout.take(rows), draws.run.take(rows))))
-        sent = _answer(state, due, grouped(rows, draws.worker.take(rows)))
+        sent = _answer(state, due, grouped(rows, draws.worker.take(rows)), now)
     return _with_retells(state, sent) if state.retells else sent
 
 
-def _answer(state: State, due: Array, rows: Array) -> Messages:
+def _answer(state: State, due: Array, rows: Array, now: float) -> Messages:
     workers, heads = state.workers, np.zeros(len(due), ANSWER)
     sections = _orders(state, due, rows) if len(rows) else {}
     heads["leader"], heads["session"] = state.leader_id, workers.session.take(due)
     heads["number"] = workers.answers.take(due)
-    heads["beat_s"] = workers.beat_s[due] = np.where(workers.busy.take(due), pace.beat_s(state), MAX_BEAT_S)
+    heads["beat_s"] = workers.beat_s[due] = resting.beats_s(state, due, now)
     workers.answers[due] += 1
     workers.is_unanswered[due] = False
     for name, (_, sizes) in sections.items():

@@ -40,8 +40,17 @@ def are_sound(state: State) -> Array:
 
 def sound_workers(state: State) -> Array:
     """By job: how many may run it."""
+    return _by_job(state, are_sound(state))
+
+
+def able_workers(state: State) -> Array:
+    """The same with the slow ones, which run the jobs that no other may."""
+    return _by_job(state, are_present(state) & ~state.workers.is_failing)
+
+
+def _by_job(state: State, by_worker: Array) -> Array:
     matrix = state.eligibility.matrix
-    counts: Array = totals(state.workers.kind, are_sound(state), len(matrix)) @ matrix
+    counts: Array = totals(state.workers.kind, by_worker, len(matrix)) @ matrix
     return counts.take(state.jobs.audience)
 
 
@@ -71,13 +80,15 @@ class Dealer:
             may_wait = (state.lag_s <= BEHIND_S) & (workers.failing_since == np.inf)  # or they may all fail
             target = np.where(may_wait, workers.target, workers.slots)
             target = runs.targets(state, target) if state.has_shard_workers else target
-            self.fill(np.maximum(target - workers.busy, 0) * are_sound(state), self.supply > 0, now)
-            if (is_slow := workers.slowness > 1).any():  # they run the jobs that no other may
-                room = np.maximum(workers.slots - workers.busy, 0) * (
-                    is_slow & ~workers.is_failing & workers.is_linked
-                )
-                if (are_left := (self.supply > 0) & (sound_workers(state) == 0)).any():
-                    self.fill(room, are_left, now)
+            left: Array | int = 0
+            if has_slow := (is_slow := workers.slowness > 1).any():  # they run the jobs that no other may
+                room = np.maximum(workers.slots - workers.busy, 0)
+                room *= is_slow & ~workers.is_failing & are_present(state)
+                left = _by_job(state, room) * ((self.supply > 0) & (sound_workers(state) == 0))
+            self.fill(np.maximum(target - workers.busy, 0) * are_sound(state), self.supply > 0, now, left)
+            if has_slow:
+                if np.any(left):
+                    self.fill(room, np.greater(left, 0), now)
                 if (helps := is_slow & (workers.slowness <= FAR_SLOWER)).any():  # and those that outlast them
                     room = np.maximum(workers.slots - workers.busy, 0) * (helps & ~workers.is_failing)
                     least = OUTLASTING * workers.slowness[helps].max() * (workers.slots @ are_sound(state))
@@ -97,8 +108,11 @@ class Dealer:
         waiting += fresh * state.jobs.copies
         return waiting + copies.wanted(state, now) if state.families.count else waiting
 
-    def fill(self, room: Array, are_wanted: Array, now: float) -> None:
-        """Deal the wanted jobs to so many seats of each worker."""
+    def fill(self, room: Array, are_wanted: Array, now: float, later: Array | int = 0) -> None:
+        """Deal the wanted jobs to so many seats of each worker.
+
+        `later` is by job: the seats that the next call has for it, for which it keeps its share of a limit.
+        """
         state, jobs, takers = self._state, self._state.jobs, where(room)
         takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
         pools = [
@@ -107,7 +121,7 @@ class Dealer:
         ]
         withheld: Array | int = 0
         if state.limits.count and pools:
-            reach = sum(may_run * seats.sum() for _, may_run, seats in pools)
+            reach = later + sum(may_run * seats.sum() for _, may_run, seats in pools)
             withheld = self.supply - limits.share_out(state, np.minimum(self.supply, reach))
             withheld *= state.jobs.limits[:, 0] > 0
         for own, may_run, seats in pools:

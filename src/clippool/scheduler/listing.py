@@ -25,7 +25,8 @@ TIMED_DRAWS = 8  # before a worker's speed is given
 
 def _are_live(state: State, now: float) -> Array:
     workers = state.workers
-    flags: Array = (workers.heard_at > now - LEASE_S - state.lag_s) & ~workers.has_left & (workers.fate == 0)
+    is_heard = np.maximum(workers.heard_at, workers.rests_until) > now - LEASE_S - state.lag_s
+    flags: Array = is_heard & ~workers.has_left & (workers.fate == 0)
     return flags
 
 

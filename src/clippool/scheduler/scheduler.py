@@ -14,7 +14,7 @@ which come less often as the fleet grows.
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
 | Taking up a job, and taking over its draws | `loading`, `matching` |
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
-| How many run at once | `pace`, `limits`, `spending` |
+| How many run at once, and how often workers are heard | `pace`, `resting`, `limits`, `spending` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
 | Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
@@ -45,6 +45,7 @@ from clippool.scheduler import (
     loading,
     matching,
     outlook,
+    resting,
     retries,
     run_ends,
     sessions,
@@ -55,14 +56,14 @@ from clippool.scheduler import (
     upkeep,
     versions,
 )
-from clippool.scheduler.dealing import Dealer, sound_workers
+from clippool.scheduler.dealing import Dealer, able_workers
 from clippool.scheduler.frames import Frames
 from clippool.scheduler.interface import Messages
 from clippool.scheduler.judge import Judge
 from clippool.scheduler.silence import Silence
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import ACTIVE
-from clippool.wire.fleet import Hello
+from clippool.wire.fleet import MAX_REST_S, Hello
 from clippool.wire.parity import Asker
 from clippool.wire.work import Mailbox
 
@@ -83,6 +84,7 @@ class Scheduler:
 
     def add(self, job: Loaded, now: float) -> None:
         loading.add(self._state, job, now)
+        resting.review(self._state, now)
         self._dealer.shares.is_stale, self._turn_at = True, now
         self._sweep_at = min(self._sweep_at, self._swept_at + QUIET_S)  # it may be urgent
 
@@ -110,7 +112,7 @@ class Scheduler:
         if not state.limits.count:
             return {}
         is_known = len(demand) == state.jobs.capacity
-        return limits.uses(state, (sound_workers(state) > 0) * (demand if is_known else 0), now)
+        return limits.uses(state, (able_workers(state) > 0) * (demand if is_known else 0), now)
 
     def allow(
         self, limit: str, allowed: int, until: float, now: float, per_s: float = math.inf, permits: int = 0
@@ -135,7 +137,13 @@ class Scheduler:
     def on_closed(self, links: Iterable[int]) -> None:
         """Their workers get no more grants until they are heard again. They may be calling another gate."""
         rows = self._state.link_rows
-        self._state.workers.slots[[rows[link] for link in links if link in rows]] = 0
+        workers, closed = self._state.workers, [rows[link] for link in links if link in rows]
+        workers.slots[closed], workers.rests_until[closed] = 0, -math.inf
+
+    @property
+    def idle_s(self) -> float:
+        """For how long it can do without a turn while it has no job, unless there is news."""
+        return MAX_REST_S if resting.may_all_rest(self._state) else IDLE_S
 
     def turn(self, now: float) -> Changes | None:
         self._now = now
@@ -184,6 +192,7 @@ class Scheduler:
 
     def _review(self, now: float) -> None:
         state, groups = self._state, 0
+        resting.review(state, now)
         self._silence.review(now)
         hasty.review(state, running := lengths.Running.of(state))
         if len(running.rows):

@@ -44,6 +44,7 @@ def greet(state: State, links: Array, frames: Frames, hellos: Mapping[int, Hello
         workers.link[worker], workers.session[worker], workers.info[worker] = link, session, info
         workers.is_linked[worker], state.link_rows[link], greeted[worker] = True, worker, hellos[at]
         workers.zone[worker] = key_of(info.zone)
+        workers.rest_s[worker] = min(rest_s, fleet.MAX_REST_S) if (rest_s := hellos[at].rest_s) > 0 else 0
         workers.is_stepwise[worker] = info.form == "generator"
         workers.account[worker] = state.accounts.row((info.name, info.team))
         state.accounts.used_at[workers.account[worker]] = now

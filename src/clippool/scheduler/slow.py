@@ -32,6 +32,7 @@ MAX_HAZARD = 5.9  # of one draw, so that it takes three to show a worker slow
 MAX_UNSEEN = 2.0  # ends, for each inherited draw
 PAUSE_S = 1.0  # a busy machine can hold up all its draws for this long, which shows nothing of its speed
 PAUSES = 3
+WATCHED_SHARE = 0.03  # of the fleet, at most
 MEMORY_SLOTS, MEMORY_DRAWS = 2, 16  # a worker's finished draws fade over so many for each slot, and more
 QUICK_DRAWS, MIN_QUICK_DRAWS = 0.15, 4  # the first is times the square root of the job's rollouts
 
@@ -117,6 +118,7 @@ def review(state: State, running: Running, now: float) -> None:
     is_present, is_slow = are_present(state), workers.slowness > 1
     if 2 * np.count_nonzero(is_slow & is_present) >= np.count_nonzero(is_present):
         clear(state, where(is_slow & is_present))  # they are what the fleet now is
+    was_watched, workers.is_watched[:] = workers.is_watched.copy(), False
     each = np.bincount(running.worker, _excused(state, running), workers.capacity)
     expected: Array = np.maximum(workers.excused + each, 0)
     compared = where(is_present & (workers.slowness == 1) & (expected + workers.finished > 0))
@@ -129,6 +131,9 @@ def review(state: State, running: Running, now: float) -> None:
         evidence *= expected > 2 * finished
         needed = min(max(LEAST_EVIDENCE + math.log(len(compared) / 24), LEAST_EVIDENCE), EVIDENCE)
         workers.is_odd[compared] = (evidence > needed / 3) | _are_outrun(state, compared)
+        is_behind = (finished == 0) & (evidence > 1) & ~workers.is_odd[compared]
+        workers.is_watched[compared] = is_behind & (is_behind.sum() <= 1 + WATCHED_SHARE * len(compared))
+        workers.is_unanswered |= workers.is_watched & ~was_watched  # its answer has the shorter beat
         if len(at := where(evidence > needed)):
             own_expected, own_finished = counts_of(state, compared[at], running)
             at = at[slownesses(own_expected, own_finished + 1) > SLOW]

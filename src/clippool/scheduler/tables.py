@@ -217,6 +217,8 @@ class WorkerTable(Table):
     returned_at = column(np.float64, -math.inf)  # from its last long silence
     listened_s = column(np.float64)  # `State.listened_s` then
     beat_s = column(np.float64, 1)
+    rest_s = column(np.float64)  # see `resting`
+    rests_until = column(np.float64, -math.inf)
     fate = column(np.uint8)  # once it is given up: its place in `silence.FATES`
 
     ends = column(np.float64)  # these two fade, and their ratio is its draws' mean length
@@ -229,6 +231,7 @@ class WorkerTable(Table):
     excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
     late_s = column(np.float64)  # for each slot: how long its draws have been far too long, with no break
     is_odd = column(bool)
+    is_watched = column(bool)  # it may soon be odd, so it is heard more often
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
     account = column(np.intp)
     weighed_to = column(

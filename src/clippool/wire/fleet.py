@@ -45,6 +45,7 @@ from clippool.wire.work import WorkerInfo
 
 MAX_SEATS = 2**16  # of one worker
 MAX_TRACE_BYTES = 8192  # of one draw
+MAX_REST_S = 20
 MAX_FRAME_BYTES = 8 * 1024 * 1024
 
 
@@ -126,6 +127,7 @@ class Hello(msgspec.Struct, frozen=True, gc=False):
     # By seat, if a generator has scored the rollout before it and has not begun it: for how many seconds, and
     # the longest such wait that has ended well
     waits: dict[int, tuple[float, float]] = {}
+    rest_s: float = 0  # the `beat_s` that it asks for while its task has no job, up to `MAX_REST_S`
 
 
 # An answer is an ANSWER, its ORDERs, their shards' names, its briefs, and its refusal in UTF-8.

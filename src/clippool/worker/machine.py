@@ -19,7 +19,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from clippool.model.causes import Cause
-from clippool.wire.fleet import Do, Happened
+from clippool.wire.fleet import MAX_REST_S, Do, Happened
 from clippool.wire.work import WorkerInfo
 from clippool.worker.draw import Draw
 from clippool.worker.lanes import Kill, Spawn, Tell
@@ -29,6 +29,7 @@ from clippool.worker.shard_crew import ShardCrew
 from clippool.worker.uplink import Order, Uplink
 
 LINGER_S = 2.0  # for which a leaving worker waits for an answer, and for the receipts of ends with no score
+IDLE_FRAMES_A_SECOND = 10  # a worker with more tasks than this rests from those that have no job
 
 _GRANT, _FORGET = int(Do.GRANT), int(Do.FORGET)
 
@@ -47,8 +48,11 @@ class WorkerMachine:
     """`infos` has one entry for each task. The tasks share the slots."""
 
     def __init__(self, infos: Sequence[WorkerInfo], processes: int, concurrency: int, random: Random) -> None:
-        phase_s = random.random()
-        self._uplinks = {info.task: Uplink(info, phase_s) for info in infos}
+        phase_s, rest_s = random.random(), min((len(infos) - 1) // IDLE_FRAMES_A_SECOND + 1, MAX_REST_S)
+        self._uplinks = {  # their rests end in different seconds
+            info.task: Uplink(info, phase_s + place % rest_s, rest_s * (rest_s > 1))
+            for place, info in enumerate(infos)
+        }
         self._ids = itertools.count(1)
         self._crew = ShardCrew(processes, concurrency, self._note, random, self._ids)
         self.frames_at = -math.inf  # no frame is due before then
@@ -126,7 +130,7 @@ class WorkerMachine:
         """Start no more, and leave once what is running has been handed in."""
         self._crew.is_leaving, self.frames_at = True, now
         for uplink in self._uplinks.values():
-            uplink.urgent_at, uplink.is_answered, uplink.is_draining = now, False, True
+            uplink.drain(now)
             for draw in uplink.seats.values():
                 self._crew.recall(draw, now)
                 self._hurry(uplink, draw)
@@ -252,5 +256,8 @@ class WorkerMachine:
             self._lingers_until = math.inf
             return False
         self._lingers_until = min(self._lingers_until, now + LINGER_S)
+        for uplink in self._uplinks.values() if not draws else ():
+            uplink.confirm(now)
+            self.frames_at = min(self.frames_at, uplink.urgent_at)
         is_heard = not self._has_loaded or all(uplink.is_answered for uplink in self._uplinks.values())
         return (is_heard and not draws) or now >= self._lingers_until

@@ -40,8 +40,8 @@ _STARTED = int(Happened.STARTED)
 class Uplink:
     """`phase_s` is where its beats fall. A worker's tasks share it, so that their frames share a wake-up."""
 
-    def __init__(self, info: WorkerInfo, phase_s: float) -> None:
-        self.info, self._phase_s = info, phase_s
+    def __init__(self, info: WorkerInfo, phase_s: float, rest_s: float = 0) -> None:
+        self.info, self._phase_s, self._rest_s = info, phase_s, rest_s
         self.seats: dict[int, Draw] = {}
         self.untold: dict[
             int, Draw
@@ -50,13 +50,13 @@ class Uplink:
         self.meters = Meters(lambda: (one.grant.job for one in self.seats.values()))
         self.leader = self.session = 0
         self.refusal = ""
-        self.is_draining = self._has_parity = False
+        self.is_draining = self._has_parity = self._is_resting = False
         self.is_answered = False  # in this session, and since the worker began to drain
         self.beat_at = -math.inf
         self.urgent_at = math.inf  # when a frame must go, apart from the beat
-        self._beat_s = FIRST_BEAT_S
+        self._beat_s, self._is_steady = FIRST_BEAT_S, True  # the second: it is as at the last beat
         self._clock_s = -math.inf  # of its last frame
-        self._sent = self._heard = 0
+        self._sent = self._heard = self._drained_in = 0
         self._most_briefs = SPARE_BRIEFS
 
     def reset(self, now: float) -> None:
@@ -75,9 +75,8 @@ class Uplink:
             self.reset(now)
             return None
         self.refusal = answer[refusal_at:].decode(errors="replace")
-        if beat_s >= MIN_BEAT_S and beat_s != self._beat_s:
-            self._beat_s = beat_s
-            self.beat_at = min(self.beat_at, self._next_beat(now))
+        if beat_s >= MIN_BEAT_S:
+            self._change_beat(beat_s, now)
         if must_retell:
             self._begin_session(leader, now)
             return None
@@ -89,6 +88,17 @@ class Uplink:
             self._has_parity |= bool(brief.parity)
         return ORDER.struct.iter_unpack(answer[ANSWER.size : text_at]), answer[text_at : text_at + sizes[0]]
 
+    def _change_beat(self, beat_s: float, now: float) -> None:
+        """Any answer may change it. The same share of a beat is left, so workers stay out of step."""
+        if is_resting := 0 < self._rest_s == beat_s:  # only until its next frame, whose answer may be lost
+            self.beat_at, beat_s = self._next_beat(now, beat_s), FIRST_BEAT_S
+        elif self._is_resting:
+            self.beat_at = now
+        elif beat_s != self._beat_s and self.beat_at > now:
+            self.beat_at = now + (self.beat_at - now) * beat_s / self._beat_s
+        self._is_steady &= beat_s == self._beat_s
+        self._beat_s, self._is_resting = beat_s, is_resting
+
     def _begin_session(self, leader: int, now: float) -> None:
         """A leader that has just turned down a `Hello` gets the next one by the beat."""
         if leader != self.leader or self._heard:
@@ -97,6 +107,14 @@ class Uplink:
         self._sent, self._heard, self.is_answered = 0, 0, False
         self.meters.retell()
         self.untold = {seat: one for seat, one in self.seats.items() if one.end or one.started_at is not None}
+
+    def drain(self, now: float) -> None:
+        self.urgent_at, self.is_answered, self.is_draining, self._drained_in = now, False, True, self.session
+
+    def confirm(self, now: float) -> None:
+        """Before it leaves. Only a new session's answer is sure to have been sent after its drain began."""
+        if self.is_answered and self.session == self._drained_in:
+            self._begin_session(self.leader, now)
 
     def parity(self) -> tuple[int, int] | None:
         """The K and M of the widest code among its seats' jobs."""
@@ -125,8 +143,9 @@ class Uplink:
 
     def frames(self, now: float, slots: int, is_leaving: bool = False) -> list[bytes]:
         """One frame, unless its ends are too large. Only the last frame then moves the clock."""
-        if self.beat_at <= now:
-            self.beat_at = self._next_beat(now)
+        if self.beat_at <= now or self._is_resting:
+            self.beat_at = self._next_beat(now, self._beat_s) if self._is_steady else now + self._beat_s
+            self._is_steady, self._is_resting = True, False
         self.urgent_at = math.inf
         if len(self.briefs) > self._most_briefs:
             self.briefs = {one.grant.job: one.brief for one in self.seats.values()}
@@ -196,11 +215,12 @@ class Uplink:
         )
         jobs = {draw.grant.job: draw.brief.id for draw in draws}
         waits = {one.seat: wait for one in draws if one.call and (wait := one.call.wait_of(one, now))}
-        return msgspec.msgpack.encode(Hello(self.info, b"".join(held), jobs, waits=waits))
+        return msgspec.msgpack.encode(
+            Hello(self.info, b"".join(held), jobs, waits=waits, rest_s=self._rest_s)
+        )
 
-    def _next_beat(self, now: float) -> float:
-        beats = math.floor((now - self._phase_s) / self._beat_s + 1e-6) + 1
-        return self._phase_s + beats * self._beat_s
+    def _next_beat(self, now: float, beat_s: float) -> float:
+        return self._phase_s + beat_s * (math.floor((now - self._phase_s) / beat_s + 1e-6) + 1)
 
 
 def _trace_bytes(trace: str) -> bytes:

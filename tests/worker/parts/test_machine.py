@@ -281,3 +281,13 @@ def test_a_draw_that_starts_while_its_stop_is_on_the_way_has_no_negative_length(
     world.leader.order(Do.STOP, second)
     world.run(3)
     assert len(worker.begun) == 2 and (second.outcome, second.seconds) == ("STOPPED", 0)
+
+
+def test_a_beat_that_changes_a_little_with_each_answer_adds_no_frames():
+    world = World(scoring(lambda: 100.0))
+    world.now = 1e6
+    world.leader.add(4)
+    for _ in range(1000):
+        world.leader.beat_s = world.random.uniform(0.49, 0.51)
+        world.run(0.1)
+    assert 195 <= len(world.sent) <= 205
