@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from clippool.model.draws import DRAW, DrawRows, Stage, draw_keys, text_sizes
 from clippool.model.spans import Ints, take_spans
 from clippool.model.text_spans import gather_text
+from clippool.protocol.reports.summed import are_summaries
 
 Flags = NDArray[np.bool_]
 
@@ -45,6 +46,14 @@ class Backlog(NamedTuple):
         if are_kept.all():
             return self
         return self.take(are_kept.nonzero()[0]) if are_kept.any() else Backlog()
+
+    def without_text(self, are_bared: Flags) -> "Backlog":
+        """A summary keeps its trace, which has its figures."""
+        rows, sizes = self.rows.copy(), text_sizes(self.rows)
+        rows["uri_bytes"][are_bared] = rows["trace_bytes"][are_bared & ~are_summaries(rows)] = 0
+        kept = text_sizes(rows)
+        text = gather_text(self.text, sizes.cumsum() - kept, kept)
+        return self._replace(rows=rows, text=np.frombuffer(text, np.uint8))
 
     def last_number_within(self, are_wanted: Flags, size_bytes: int) -> int | None:
         """Of the wanted rows that fit, though never less than the first's. None if all fit."""

@@ -180,7 +180,7 @@ def _first_rows(found: Found) -> list[int]:
 def _with_room(state: State, found: Found, outcomes: Outcomes, now: float) -> Found:
     """Admission has paid for the rows, but no spec foretells their text. `ingest.memory` says who waits."""
     heads, handles, gates = found.heads, found.gates["handle"], found.tables.draw_gates
-    has_room = np.ones(len(heads), bool)
+    has_room, are_stuck = np.ones(len(heads), bool), np.zeros(len(heads), bool)
     for at in _first_rows(found):
         job = state.jobs[heads["key"].item(at)]
         state.grow(job.key, job.spec.shards, is_logged=False)
@@ -191,9 +191,11 @@ def _with_room(state: State, found: Found, outcomes: Outcomes, now: float) -> Fo
         jobs = [state.jobs[key] for key in heads["key"].take(places).tolist()]
         shut = memory.why_shut(state, jobs, now)
         has_room[places] &= np.array([job not in shut for job in jobs], bool)
+        are_stuck[places] = [shut.get(job) == memory.NO_ROOM for job in jobs]
         for job in shut:
             job.lacked_memory_at = now
     outcomes[found.places[~has_room]] = Outcome.RETRY
+    outcomes[found.places[are_stuck]] = Outcome.NO_ROOM
     return found.where(has_room)
 
 

@@ -42,6 +42,7 @@ _JOB = np.dtype(
         ("batch", np.intp),  # the serial of the one that it waits for, or 0
         ("due_at", np.float64),  # when it may be sent again
         ("failures", np.intp),
+        ("is_bare", bool),  # its replicas have no room for its text
     ]
 )
 
@@ -59,9 +60,10 @@ class Batch:
     needed: Ints  # votes, for a quorum
     spare: Ints  # how many more replicas may decline
     is_open: Flags = field(init=False)
+    lacks_room: Flags = field(init=False)  # at some replica
 
     def __post_init__(self) -> None:
-        self.is_open = np.ones(len(self.handles), bool)
+        self.is_open, self.lacks_room = np.ones(len(self.handles), bool), np.zeros(len(self.handles), bool)
 
 
 class News(NamedTuple):
@@ -92,12 +94,12 @@ class Writer:
             self._jobs = np.concatenate([self._jobs, np.zeros_like(self._jobs)])
         handle = self._handles[token] = self._free.pop()
         head, self._claims = (key, nonce, epoch, generation, 0, 0, 0, metrics, False), self._claims + 1
-        self._jobs[handle] = head, token, self._claims, self._number, NOT_OVER, 0, 0, 0
+        self._jobs[handle] = head, token, self._claims, self._number, NOT_OVER, 0, 0, 0, False
 
     def drop(self, token: int) -> None:
         """Its unsaved changes may or may not be saved."""
         if (handle := self._handles.pop(token, None)) is not None:
-            self._jobs["claim"][handle] = self._jobs["token"][handle] = 0
+            self._jobs["claim"][handle] = self._jobs["token"][handle] = self._jobs["is_bare"][handle] = 0
             self._jobs["saved"][handle], self._has_saved = NOT_OVER, True
             self._dropped.append(handle)
 
@@ -165,6 +167,8 @@ class Writer:
     def batch(self, partition_map: PartitionMap, now: float) -> Batch | None:
         """Call until it gives None."""
         self._drop_saved()
+        if self._jobs["is_bare"].any():
+            self._backlog = self._backlog.without_text(self._jobs["is_bare"].take(self._backlog.handles))
         jobs, backlog = self._jobs, self._backlog
         are_due = self._are_unsaved() & (jobs["due_at"] <= now)
         if not are_due.any():
@@ -237,7 +241,8 @@ class Writer:
         places, votes = places.compress(are_ours), votes.compress(are_ours)
         batch.needed[places] -= votes == Outcome.TAKEN
         batch.spare[places] -= votes != Outcome.TAKEN
-        are_lost = votes > Outcome.RETRY
+        batch.lacks_room[places] |= votes == Outcome.NO_ROOM
+        are_lost = (votes > Outcome.RETRY) & (votes != Outcome.NO_ROOM)
         tokens = jobs["token"].take(batch.handles.take(places.compress(are_lost)))
         lost = list(zip(tokens.tolist(), map(Outcome, votes.compress(are_lost).tolist()), strict=True))
         for token, _ in lost:
@@ -264,6 +269,7 @@ class Writer:
         if not len(places):
             return []
         jobs, handles = self._jobs, batch.handles.take(places)
+        jobs["is_bare"][handles] |= batch.lacks_room.take(places)
         handles = handles.compress(jobs["batch"].take(handles) == batch.serial)
         jobs["batch"][handles], jobs["due_at"][handles] = (
             0,

@@ -9,7 +9,8 @@ wait earlier, once they would take the memory that it needs.
 
 If the oldest job would not fit even alone, or beside jobs that wait for it, waiting cannot help. Its replicas
 then say `NO_ROOM`, and a reducer that fails to save rows for that reason refuses their next try, before any
-replica has it. The job can then finish with rows that bring nothing more.
+replica has it. The job can then finish with rows that bring nothing more. A leader sends its job's
+rows without their text from then on.
 """
 
 from collections.abc import Iterable, Iterator

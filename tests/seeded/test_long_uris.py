@@ -1,4 +1,4 @@
-"""A job with a task whose `uri`s outgrow its replicas' memory. Release 0.15 saved its scores without them."""
+"""A job with a task whose `uri`s outgrow its replicas' memory."""
 
 import asyncio
 from contextlib import suppress
@@ -6,21 +6,18 @@ from contextlib import suppress
 import pytest
 
 from clippool.model.draws import Stage
-from tests.known_issues.test_bounds import known
 from tests.seeded.schedule import run_schedule
 from tests.seeded.tasks.history import History
 from tests.worker.parts import virtual
 
 pytestmark = pytest.mark.slow
 
-WAITS = known("replicas ask for such a write again and again, and its leader never leaves the `uri`s out")
-
 
 class Counted(Exception):
     """Ends the schedule, whose oracle would want every `uri`."""
 
 
-@pytest.mark.parametrize("uri_chars", [20, pytest.param(2000, marks=WAITS)])
+@pytest.mark.parametrize("uri_chars", [20, 2000])
 def test_a_workers_scores_are_saved_without_the_uris_that_can_never_fit(monkeypatch, uri_chars):
     class WithLittleMemory(History):
         async def unfold(self):
