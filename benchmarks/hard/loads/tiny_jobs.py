@@ -1,6 +1,7 @@
 """A sweep of tiny jobs, which one client submits at once and awaits.
 
-`--jobs 10 --shards 2500 --each 20` is the control, with the same rollouts in large jobs.
+`--jobs 10 --shards 2500 --each 20` is the control, with the same rollouts in large jobs. `--at-once` is how
+many submits the client has under way.
 """
 
 import asyncio
@@ -13,10 +14,9 @@ from benchmarks.hard.parts import job_options
 from benchmarks.hard.rig import PATIENCE_S, Rig, now
 
 TINY = "--jobs 20 --shards 5 --workers 2 --seconds 0.01"
-SUBMITS_AT_ONCE = 200
 
 
-async def _sweep(jobs, shards, each, seconds):
+async def _sweep(jobs, shards, each, seconds, at_once):
     """Returns when the last was accepted."""
 
     async def one(number):
@@ -27,17 +27,17 @@ async def _sweep(jobs, shards, each, seconds):
         return accepted_at
 
     async with clippool.AsyncClient(timeout=PATIENCE_S) as client:
-        submitting = asyncio.Semaphore(SUBMITS_AT_ONCE)
+        submitting = asyncio.Semaphore(at_once)
         return max(await asyncio.gather(*map(one, range(jobs))))
 
 
-def run(jobs=10_000, shards=50, each=1, workers=40, slots=64, seconds=0.2):
+def run(jobs=10_000, shards=50, each=1, workers=40, slots=64, seconds=0.2, at_once=200):
     with Rig() as rig:
         rig.start_small_jobs()
         rig.fleet(workers, slots)
         rig.wait_for_workers(workers, "run")
         span, work_s = rig.span(), jobs * shards * each * seconds / workers / slots
-        accepted_s = uvloop.run(_sweep(jobs, shards, each, seconds)) - span.began
+        accepted_s = uvloop.run(_sweep(jobs, shards, each, seconds, at_once)) - span.began
         print(span.stop())
         print(
             f"That is {span.seconds / work_s:.2f} times the work, "
