@@ -83,6 +83,7 @@ from clippool.record.doubts import NOBODY
 from clippool.reducer.copies import Copies
 from clippool.reducer.deletions import Deletions
 from clippool.reducer.late import LateReads
+from clippool.reducer.lines import Lines
 from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
@@ -161,7 +162,7 @@ class Jobs:
         self._decodings: dict[bytes, asyncio.Task[Job]] = {}
         self._decoding_turn = asyncio.Lock()
         self._late, self._refusals = late, Refusals(ports.clock)
-        self.door, self.copies = Door(), Copies(state, peers)
+        self.door, self.lines, self.copies = Door(), Lines(ports.clock.now), Copies(state, peers)
         peers.on_heartbeat = self._refusals.hear
 
     # Finding
@@ -295,12 +296,14 @@ class Jobs:
                 )  # do not send them again
             # No refusal over quota is stored, so only the caller knows if another try got one.
             presence, source = presence.thoroughly() if room_for else presence, asked.spec.from_job
+            task = None if source else asked.spec.task  # taking a job over is slow, whatever the queues
             try:
                 with self.copies.making(source) if source else nullcontext():
-                    proposal = await self._proposal(job_id, asked, owner, nonce)
-                    entry = cast(Entry, proposal.value)
-                    async with room_for(key, entry.spec.shards) if room_for else nullcontext():
-                        found = await self._offer(key, proposal, presence, is_first)
+                    async with self.lines.turn(owner, task, is_first=is_first) if task else nullcontext():
+                        proposal = await self._proposal(job_id, asked, owner, nonce)
+                        entry = cast(Entry, proposal.value)
+                        async with room_for(key, entry.spec.shards) if room_for else nullcontext():
+                            found = await self._offer(key, proposal, presence, is_first)
             except (Expired, Invalid, OverQuota):  # a repeat of an existing job must not be refused
                 if not (found := await self._look_up(key)):
                     raise

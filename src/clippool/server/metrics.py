@@ -66,7 +66,7 @@ class _State(Collector):
             ("jobs_admitted", admission.jobs_admitted, "New jobs let in"),
             (
                 "jobs_refused",
-                admission.jobs_refused + reducer.jobs.door.jobs_refused,
+                admission.jobs_refused + reducer.jobs.door.jobs_refused + reducer.jobs.lines.jobs_refused,
                 "New jobs refused as overload",
             ),
             ("contained_errors", contained.count, "Internal errors that held up one job or call"),

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager
 from functools import partial
 from typing import Any
@@ -40,6 +40,7 @@ from clippool.wire.stream import (
 )
 
 MAX_CALLS_PER_STREAM = 10_000
+CALLS_PER_TURN = 64  # that one stream may start. The rest wait, so that other clients are served in between
 IDLE_S = 2  # after this, with no call in flight, a stream may be closed to make room
 _CLEAR = with_length(encode(Clear()))
 
@@ -65,6 +66,7 @@ class Stream(Framed):
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
         self._calls: set[asyncio.Task[None]] = set()
+        self._unstarted, self._started = deque[Call](), 0  # the second is of this turn of the loop
         self._senders, self._is_sender = reducer.senders, False
         self._bulky_calls: dict[int, asyncio.Semaphore] = {}  # by how many may run at once
         self._writable, self._roll = asyncio.Event(), Roll(self.send_frame)
@@ -77,7 +79,7 @@ class Stream(Framed):
         self._room.close_idle_streams()
 
     def _is_idle(self) -> bool:
-        return not (self._calls or self._writer) and time.monotonic() > self._heard_at + IDLE_S
+        return not (self._calls or self._unstarted or self._writer) and time.monotonic() > self._heard_at + IDLE_S
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_polled(False)
@@ -216,7 +218,8 @@ class Stream(Framed):
                         and not screening.passes(self._reducer.jobs, caller, request.rows, request.metrics)
                     )
                 ):
-                    self._start_call("POST", self._save_with_specs, request, caller, len(frame))
+                    self._check_room("POST")
+                    self._spawn(self._save_with_specs(request, caller, len(frame)))
                     return
                 source, done = caller.source(request.worker), partial(self._saved, request.id)
                 self._reducer.ingest.submit(source, request.rows, request.metrics, done, team)
@@ -224,7 +227,9 @@ class Stream(Framed):
                     self._set_polled(True)
             elif isinstance(request, Call):
                 self._set_polled(False)
-                self._start_call(request.method, self._serve, request)
+                self._check_room(request.method)
+                self._unstarted.append(request)
+                self._start_calls()
             elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
             elif not request.id and (reason := self._reducer.status.why_avoided()):
@@ -235,12 +240,23 @@ class Stream(Framed):
             self._router.note_refused(error, "stream", self._credential, self._address)
             self._answer(request.id, problem(error))
 
-    def _start_call(
-        self, method: str, serve: Callable[..., Coroutine[Any, Any, None]], *arguments: object
-    ) -> None:
-        if len(self._calls) >= MAX_CALLS_PER_STREAM:
+    def _check_room(self, method: str) -> None:
+        if len(self._calls) + len(self._unstarted) >= MAX_CALLS_PER_STREAM:
             raise no_room(method, f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
-        self._calls.add(task := asyncio.create_task(serve(*arguments)))
+
+    def _start_calls(self) -> None:
+        while self._unstarted and self._started < CALLS_PER_TURN:
+            if not self._started:
+                asyncio.get_running_loop().call_soon(self._next_turn)
+            self._started += 1
+            self._spawn(self._serve(self._unstarted.popleft()))
+
+    def _next_turn(self) -> None:
+        self._started = 0
+        self._start_calls()
+
+    def _spawn(self, call: Coroutine[Any, Any, None]) -> None:
+        self._calls.add(task := asyncio.create_task(call))
         task.add_done_callback(self._calls.discard)
 
     async def _save_with_specs(self, records: Records, caller: Caller, size: int) -> None:

@@ -59,6 +59,7 @@ UNFENCED = (
 )
 LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
 REMEMBERED_RESULTS = 1000
+REST_S_PER_REQUEST = 1e-5  # after a tick, which visits each. So thousands of waits take little of a core
 
 Outcome = Saved | Answer | ClippoolError
 
@@ -537,7 +538,7 @@ class Channel:
         hopeless = not self.reached and all(node.error for node in self._nodes)
         most_retries = FIRST_CONTACT_ROUNDS * len(self._nodes)
         overdue: dict[Link, list[Request]] = {}
-        given_up = []
+        given_up, self.due = [], now + REST_S_PER_REQUEST * len(self._requests)
         for request in list(self._requests.values()):
             if real_now > request.deadline or (hopeless and request.retries >= most_retries):
                 self._finish(request, self.why_unanswered(request))
