@@ -12,6 +12,8 @@ from clippool.wire.fleet import MAX_SEATS, Do, Happened
 def check(state: State) -> None:
     draws, jobs, workers, seats = state.draws, state.jobs, state.workers, state.seats
     phase, is_seated, is_unsent = draws.phase, draws.seat != NO_SEAT, draws.owed == Do.GRANT.value
+    # These need no seat, and are settled in the next turn. See `ending._lose_unseated`.
+    is_unordered = ~is_seated & draws.is_along & (draws.told == Happened.LOST.value)
     is_awaited = _among(phase, QUEUED, RESERVED, LISTED, OPEN)
     runs, reserved = state.runs, state.reserved.draw[state.reserved.rows_of(np.arange(state.runs.capacity))]
     is_counted, holds_slot = draws.is_busy & (draws.run == 0), runs.worker > 0
@@ -44,7 +46,7 @@ def check(state: State) -> None:
         == holds_slot | (totals(draws.run, (phase == QUEUED) & (draws.run > 0), runs.capacity) == 1),
         "a draw that has ended is not busy": ~(draws.is_busy & (draws.told > Happened.STARTED.value)),
         "a draw has a seat once its grant is sent": (
-            is_seated == (_among(phase, CLAIMED, ENDED) | is_granted & ~is_unsent)
+            is_seated == (_among(phase, CLAIMED, ENDED) | is_granted & ~is_unsent & ~is_unordered)
         ),
         "a seat names its draw": (seats.draw[places] == seated) & (draws.seat[seated] < MAX_SEATS),
         "no other seat is taken": len(state.seated(where(seats.size))) == len(seated),

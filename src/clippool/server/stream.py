@@ -79,7 +79,8 @@ class Stream(Framed):
         self._room.close_idle_streams()
 
     def _is_idle(self) -> bool:
-        return not (self._calls or self._unstarted or self._writer) and time.monotonic() > self._heard_at + IDLE_S
+        is_busy = self._calls or self._unstarted or self._writer
+        return not is_busy and time.monotonic() > self._heard_at + IDLE_S
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_polled(False)
