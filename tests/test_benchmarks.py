@@ -30,6 +30,7 @@ COMPUTING = {
     "shard_functions": "nodes 2 4",
     "closing_draws": "400 --cells --no-budgets",
     "compare": "2",
+    "fleet_reads": "8 8 1 3",
     "holding_draws": "0.001",
     "lost_draws": "'100 x 20' --trials 1 --seed 0 --processes 1",
     "one_archive.py": "{folder}/archive 50",

@@ -59,3 +59,31 @@ podAnnotations: {}
 nodeSelector: {}
 tolerations: []
 priorityClassName: ""
+
+# Pools of workers, by name. Each takes any setting of `workerDefaults`, as in
+#   workers: {gpu: {image: registry.example/my-eval:7, task: "my_eval:run", has: [gpu]}}
+workers: {}
+
+workerDefaults:
+  image: "" # required: it has clippool and your task
+  task: "" # required: MODULE:FUNCTION
+  version: "" # as --task-version
+  has: []
+  processes: 1
+  concurrency: 1
+  tokenSecret: "" # whose key `token` has the role `report`. By default, RELEASE-workers
+  replicas: 1 # without scaling
+  # A pod that is removed finishes its rollouts. Those that still run after this long are lost, and run again.
+  drainSeconds: 3600
+  scaling:
+    prometheus: "" # its URL turns scaling on, which needs KEDA
+    series: job="clippool" # the labels of this cluster's series there
+    min: 0
+    max: 10
+    idleSeconds: 300 # for which pods are kept once they are not wanted
+  resources: {}
+  serviceAccountName: ""
+  env: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []

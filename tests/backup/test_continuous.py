@@ -79,6 +79,7 @@ def test_workers_finish_a_resumed_job_and_the_old_series_is_untouched(tmp_path, 
             client.submit("large", shards=200_000, **PLAN)
             with client.reporter("w") as reporter:
                 reporter.report_many("large", np.arange(0, 200_000, 2), np.full(100_000, 0.5), 10, 20)
+            client.job("run").set_priority(7)
             crew.hire("first")
             eventually(lambda: list(crew.trail.iterdir()))
             old = site.wait_for_backup().location
@@ -88,6 +89,7 @@ def test_workers_finish_a_resumed_job_and_the_old_series_is_untouched(tmp_path, 
             assert site.verb("restore", old)["interrupted"] == ["large", "run"]
             assert list(client.job("large").status().result.counted) == list(range(0, 200_000, 2))
             assert site.verb("resume", old, "run")["jobs"] == {"run": "run-resumed"}
+            assert client.job("run-resumed").priority() == client.job("run").priority() == 7
             gate.touch()
             crew.hire("second")
             result = client.job("run-resumed").result(timeout=90)

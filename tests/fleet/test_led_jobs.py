@@ -35,6 +35,7 @@ class Rig:
     def __init__(self, leads=True):
         self.calls, self.loads, self.unknown, self.stored = [], [], {}, {}
         reducer = Mock(tasks=Tasks(), **{"ports.random": Random(0), "jobs.find_even_deleted": self._find})
+        reducer.state.amendments.priorities = {}
         self.jobs = LedJobs("t", reducer, self, self, lambda work: work(0))
         if leads:
             self.jobs.begin()

@@ -1,5 +1,7 @@
 """A job's time left and outlook, from reports that came at known times."""
 
+import zlib
+
 import numpy as np
 import pytest
 
@@ -70,3 +72,16 @@ def test_a_job_that_runs_beside_an_older_one_is_not_queued():
 def test_a_queued_job_goes_by_the_queue_and_not_by_its_trickle_of_reports():
     found = at(1000, range(10), range(100, 1001, 100), backlog=Backlog(90, 1, 400, 10, 1))
     assert (found.time_left_s, found.outlook) == (near(50), "waiting")
+
+
+def test_last_shards_that_do_not_come_at_the_jobs_pace_have_no_time():
+    quick = range(99), np.linspace(0, 10, 99)
+    assert at(10, *quick).time_left_s < 1
+    assert at(15, *quick).time_left_s is None and "behind its pace" in at(15, *quick).outlook_text
+    found = at(10, *quick, failed=zlib.compress(np.packbits(np.arange(100) == 99).tobytes()))
+    assert (found.time_left_s, found.outlook) == (None, "waiting")
+
+
+def test_a_job_with_every_shard_that_still_cannot_close_has_no_time():
+    assert at(100, range(100), range(100)).time_left_s == 0
+    assert at(100, range(100), range(100), awaited="It is held.") == (None, None, "waiting", "It is held.")

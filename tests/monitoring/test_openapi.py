@@ -145,6 +145,11 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("POST /v1/workers/clear", 200, {"worker": "api-doc"})
     call("GET /v1/jobs", 200, query="?limit=2&label=a=b&status=final")
     call("GET /v1/jobs", 422, query="?cursor=x")
+    call("POST /v1/jobs/{id}/priority", 200, {"priority": 2}, job="api-doc-task")
+    call("GET /v1/jobs/{id}/priority", 200, job="api-doc-task")
+    call("GET /v1/queue", 200)
+    call("GET /v1/ps", 200, query="?job=api-doc-task")
+    call("POST /v1/cancel", 200, {"labels": {"c": "d"}})
     call("POST /v1/jobs/{id}/cancel", 200, job="api-doc-task")
     for path in (
         "/v1/cluster",
@@ -160,5 +165,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     assert call.succeeded == call.operations.keys() - {
         "POST /v1/records",
         "POST /v1/fleet",
+        "POST /v1/workers/drain",  # these two need a worker, and answer as a ban does
+        "POST /v1/workers/undrain",
         "POST /v1/work/{name}",
     }

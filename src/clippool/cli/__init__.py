@@ -25,6 +25,7 @@ from clippool.cli import (
     resend,
     rollouts,
     simulation,
+    steering,
     work,
 )
 from clippool.cli.options import EXIT_ERROR, EXIT_INCOMPLETE
@@ -70,6 +71,7 @@ for _module in (
     audit,
     questions,
     work,
+    steering,
     operate,
 ):
     _module.register(app)

@@ -12,6 +12,7 @@ from clippool.cli import render
 from clippool.cli.looking import forecast_fields
 from clippool.cli.options import EXIT_INCOMPLETE, AsJson, JobId
 from clippool.cli.parsing import labels_in, metrics_in, named_shards_in, shards_in
+from clippool.cli.steering import cancel_labelled
 from clippool.cli.waiting import wait_for
 from clippool.model import limits
 from clippool.model.codec import from_json
@@ -336,7 +337,23 @@ def redo(
     render.print_fields(f"{job_id}: redo", fields)
 
 
-def cancel(job_id: JobId, as_json: AsJson = False) -> None:
-    """Cancel a job. One that has closed stays as it is."""
-    with clippool.Client() as client:
-        render.print_job(client.job(job_id).cancel(), as_json=as_json)
+def cancel(
+    job_id: Annotated[str | None, typer.Argument(metavar="JOB", help="The job's id.")] = None,
+    label: Annotated[
+        list[str] | None,
+        _option("In place of JOB: your open jobs with this label. Repeat it for more.", "KEY=VALUE"),
+    ] = None,
+    owner: Annotated[str | None, _option("With --label, for an admin: this team's jobs.", "NAME")] = None,
+    yes: Annotated[bool, typer.Option("--yes", help="With --label: do not ask first.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Cancel a job, or all of yours with some labels. One that has closed stays as it is."""
+    if label and job_id is None:
+        if len(labels := labels_in(label)) < len(set(label)):
+            raise typer.BadParameter("a job has only one value for each label", param_hint="--label")
+        cancel_labelled(labels, owner, yes, as_json)
+    elif job_id is None or label or owner is not None:
+        raise typer.BadParameter("give either a job's id or --label")
+    else:
+        with clippool.Client() as client:
+            render.print_job(client.job(job_id).cancel(), as_json=as_json)

@@ -62,8 +62,8 @@ def forecast_fields(seen: Peek, *, with_outlook: bool = True) -> render.Fields:
     if seen.next_look_s is not None:
         left += f", or {duration(seen.next_look_s)} if it meets its goal at the next look"
     fields = [("time left", f"{left}  (the deadline is in {duration(seen.deadline_in_s)})")]
-    if with_outlook and seen.outlook and seen.outlook_text:
-        fields.append((seen.outlook, seen.outlook_text))
+    if with_outlook and seen.outlook_text:
+        fields.append((seen.outlook or "why", seen.outlook_text))
     return fields
 
 

@@ -9,8 +9,9 @@ import typer
 import clippool
 from clippool.cli import limits
 from clippool.cli.options import AsJson
-from clippool.cli.render import print_json, print_table, printable, say
+from clippool.cli.render import print_json, print_table, printable, say, some
 from clippool.model.fleet import WorkerStatus
+from clippool.model.views import duration
 
 WorkerName = Annotated[str, typer.Argument(metavar="WORKER", help="The worker's name.")]
 
@@ -21,6 +22,8 @@ def register(app: typer.Typer) -> None:
     fleet.callback(invoke_without_command=True)(workers)
     fleet.command()(ban)
     fleet.command()(clear)
+    fleet.command()(drain)
+    fleet.command()(undrain)
     app.add_typer(fleet, name="workers")
     limits.register(app)
 
@@ -71,7 +74,7 @@ def worker(
 
 
 def workers(context: typer.Context, as_json: AsJson = False) -> None:
-    """List the workers with their speed, failures and standing, or ban or clear one."""
+    """List the workers with their speed, failures and standing, or ban, clear or drain one."""
     if context.invoked_subcommand:
         return
     with clippool.Client() as client:
@@ -82,8 +85,14 @@ def workers(context: typer.Context, as_json: AsJson = False) -> None:
     codes = defaultdict[str | None, set[str]](set)
     for one in fleet.workers:
         codes[one.task].update(filter(None, [one.task_version or one.code]))
-    header = "worker", "task", "standing", "slots", "shards", "failures", "speed", "why"
+    header = "worker", "task", "standing", "slots", "shards", "failures", "speed", "now", "why"
     print_table(header, (_row(one, len(codes[one.task]) > 1) for one in fleet.workers))
+    for activity, words in ("lost", "Fell silent"), ("left", "Left"):
+        if gone := {one.name: one.silent_s or 0 for one in reversed(fleet.gone) if one.activity == activity}:
+            shown = [f"{name} ({duration(gone[name])} ago)" for name in sorted(gone, key=gone.__getitem__)]
+            print(printable(f"{words} in the last 10 min: {some(shown)}"))
+    if absent := sorted(set(fleet.drained).difference(one.name for one in fleet.workers if one.live)):
+        print(printable(f"Drained, and not running: {some(absent)}"))
     _print_closed_jobs(fleet.workers)
     if fleet.partial:
         say("Part of the cluster did not answer, so workers or closed jobs may be missing.")
@@ -104,6 +113,7 @@ def _row(worker: WorkerStatus, shows_code: bool) -> tuple[object, ...]:
         worker.shards,
         worker.failures,
         speed,
+        f"{worker.activity} ({worker.busy_slots:,})" if worker.busy_slots else worker.activity or "-",
         worker.reason or "",
     )
 
@@ -134,3 +144,17 @@ def clear(name: WorkerName) -> None:
     with clippool.Client() as client:
         client.clear(name)
     say(f"{name} is cleared")
+
+
+def drain(name: WorkerName) -> None:
+    """Let a worker finish what it runs, and give it no more until `undrain`, even if it restarts."""
+    with clippool.Client() as client:
+        client.drain(name)
+    say(f"{name} gets no more work. `clippool workers` shows it as drained once it has finished")
+
+
+def undrain(name: WorkerName) -> None:
+    """Give a drained worker work again."""
+    with clippool.Client() as client:
+        client.undrain(name)
+    say(f"{name} gets work again")

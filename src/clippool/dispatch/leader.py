@@ -20,13 +20,14 @@ from clippool.dispatch.lending import Borrower
 from clippool.dispatch.loans import Allowance
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.relayed import Answers, Frames
+from clippool.model.amendments import JobPlace
 from clippool.model.changes import Tokens
 from clippool.model.fleet import Verdict
 from clippool.reducer import contained
 from clippool.reducer.process import Reducer
 from clippool.scheduler.columns import cut, sizes_of
 from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
-from clippool.scheduler.scheduler import Scheduler
+from clippool.scheduler.steered import Scheduler
 
 QUIET_TURN_S = 0.1  # with no news, while it has jobs
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
@@ -45,7 +46,7 @@ class Leader:
         """After a bug in the scheduler it calls `on_failed`, which must `close` it. It loads no
         job in `aside`."""
         self._task, self._port, self._on_failed = task, port, on_failed
-        self._loop = asyncio.get_running_loop()
+        self._loop, self.began_at = asyncio.get_running_loop(), port.now()
         self.scheduler = Scheduler(reducer.ports.random.getrandbits(62) + 1, port.now())
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
         self.jobs: LedJobs = LedJobs(task, reducer, self.scheduler, self._store, self._change, aside)
@@ -81,6 +82,12 @@ class Leader:
 
     def set_verdicts(self, verdicts: Sequence[Verdict]) -> None:
         self._change(partial(self.scheduler.set_verdicts, verdicts))
+
+    def set_drained(self, names: frozenset[str]) -> None:
+        self._change(partial(self.scheduler.set_drained, names))
+
+    def set_priority(self, job: JobPlace, priority: int) -> None:
+        self._change(partial(self.scheduler.set_priority, job, priority))
 
     def _contain(self, work: Callable[[float], None]) -> None:
         if not self._is_closed:

@@ -56,6 +56,7 @@ class LedJobs:
         self._jobs: dict[int, _Job] = {}  # by token
         self._tokens: dict[str, int] = {}  # by id
         self._sought: set[int] = set()
+        self._priorities = reducer.state.amendments.priorities
         self._queue, self._aside = LoadQueue(), aside
         self.adding: str | None = None  # the job that the scheduler is taking up at this moment
         self._may_load = self._is_closed = False
@@ -163,6 +164,8 @@ class LedJobs:
             self.adding = job.entry.id
             self._change(partial(self._scheduler.add, loaded))
             self.adding = None
+            if changed := self._priorities.get(place := (job.entry.accepted_ms, key_of(job.entry.id))):
+                self._change(partial(self._scheduler.set_priority, place, changed[1]))
             if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
                 self._reload(token, job)
 

@@ -1,4 +1,4 @@
-"""An operator's calls about workers, as JSON: list them, ban one, or clear one."""
+"""An operator's calls about workers, list them, ban one, or clear one."""
 
 import asyncio
 import hashlib
@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from clippool.dispatch.port import SchedulingPort
-from clippool.model.codec import from_json, to_json
+from clippool.model.codec import from_json
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
 from clippool.model.presence import PRESENT, Presence
@@ -27,23 +27,28 @@ class Operators(ABC):
     async def _statuses(self) -> list[bytes | None]:
         """Each live reducer's list of `WorkerStatus`, or None if it did not answer."""
 
-    async def workers(self) -> bytes:
+    async def statuses(self) -> tuple[list[WorkerStatus], bool]:
+        """Of the workers that leaders know, live or gone, and whether any may be missing."""
+        answers = await self._statuses()
+        found = [
+            one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
+        ]
+        return found, None in answers or not answers
+
+    async def workers(self) -> WorkerList:
         async def refresh() -> bool:
             with suppress(Unavailable):  # with no quorum, the verdicts that were last read are still of use
                 await self._verdicts.refresh()
                 return True
             return False
 
-        answers, is_fresh = await asyncio.gather(self._statuses(), refresh())
+        (known, is_partial), is_fresh = await asyncio.gather(self.statuses(), refresh())
         reasons = dict(await asyncio.gather(*map(self._named_reason, self._verdicts.all)))
-        workers = [
-            one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
-        ]
-        verdicts, closed_jobs, is_partial = (
-            {one.worker: one for one in reversed(self._verdicts.all)},
-            {},
-            None in answers or not (answers and is_fresh),
+        workers, gone = (
+            [one for one in known if one.live],
+            [one for one in known if not (one.live or one.reason)],
         )
+        verdicts, closed_jobs = {one.worker: one for one in reversed(self._verdicts.all)}, {}
         shown = {(one.name, team) for one in workers if one.reason for team in (one.team, None)}
         workers += [_status_of(one) for one in self._verdicts.all if (one.worker, one.team) not in shown]
         if verdicts:
@@ -53,10 +58,12 @@ class Operators(ABC):
             except Unavailable:
                 is_partial = True
         for at, worker in enumerate(workers):
-            reason = reasons.get((worker.name, worker.reason), worker.reason)
-            workers[at] = replace(worker, reason=reason, closed_jobs=closed_jobs.get(worker.name, []))
+            if worker.name in verdicts:
+                reason = reasons.get((worker.name, worker.reason), worker.reason)
+                workers[at] = replace(worker, reason=reason, closed_jobs=closed_jobs.get(worker.name, []))
         workers.sort(key=lambda worker: (worker.task or "", worker.name))
-        return to_json(WorkerList(workers, is_partial))
+        gone.sort(key=lambda worker: worker.silent_s or 0)
+        return WorkerList(workers, is_partial or not is_fresh, gone)
 
     async def _named_reason(self, verdict: Verdict) -> tuple[tuple[str, str | None], str]:
         """By its worker and its stored reason. Only its job has the name of its metric."""

@@ -19,17 +19,19 @@ from clippool.dispatch.pins import Pinner, should_shed
 from clippool.dispatch.port import FleetView, SchedulingPort
 from clippool.dispatch.quarantine import Quarantine
 from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
+from clippool.dispatch.slices import Slices
 from clippool.model.backlog import Backlog
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec
 from clippool.protocol.reports.values import Entry
+from clippool.reducer import contained
 from clippool.reducer.process import Reducer
 from clippool.scheduler.interface import GATE_SHIFT
 
 UPKEEP_S = 1.0
 RETIRE_AFTER_S = 60.0  # with no jobs and no frames
 RESTART_AFTER_S = 1.0  # a scheduler that has failed
-STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 1.0, 0.25
+STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 3.0, 0.25
 
 encode = msgspec.json.Encoder().encode
 logger = logging.getLogger(__name__)
@@ -55,6 +57,7 @@ class Scheduling(Operators):
         self._pieces, self._pinner = Pieces(self.gate), Pinner(port.name)
         self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
         self._failed: set[str] = set()
+        self._drained = frozenset[str]()
         self._quarantines: dict[str, Quarantine] = {}  # by task
         port.verdicts.on_change = self._on_verdicts
         port.listen(self)
@@ -67,6 +70,8 @@ class Scheduling(Operators):
         if task not in self.leaders and task not in self._failed:
             on_failed, aside = partial(self._fail, task), self._quarantines.setdefault(task, Quarantine())
             leader = self.leaders[task] = Leader(task, self._reducer, self._port, on_failed, aside)
+            if self._drained:
+                leader.set_drained(self._drained)
             if self._is_here(task):
                 leader.jobs.begin()
             else:
@@ -122,6 +127,20 @@ class Scheduling(Operators):
         for leader in list(self.leaders.values()):
             leader.set_verdicts(self._verdicts.all)
 
+    def set_drained(self, names: frozenset[str]) -> None:
+        self._drained = names
+        for leader in list(self.leaders.values()):
+            leader.set_drained(names)
+
+    async def _statuses_here(self) -> bytes:
+        parts, slices = list[bytes](), Slices(self._port)
+        for leader in [leader for task, leader in self.leaders.items() if task not in self._early]:
+            with contained.reading("a list of workers"):
+                for some in leader.scheduler.roster(self._port.now()):
+                    parts += [encode(some)[1:-1]] if some else []
+                    await slices.pause()
+        return b"[%b]" % b",".join(parts)
+
     # The port's `Listener`
 
     def on_job(self, entry: Entry, generation: int, versions: frozenset[str], deadline_s: float) -> None:
@@ -173,8 +192,7 @@ class Scheduling(Operators):
     async def on_ask(self, body: bytes) -> bytes:
         question, now = msgspec.msgpack.decode(body, type=_Question), self._port.now()
         if not question.task:
-            here = [leader for task, leader in self.leaders.items() if task not in self._early]
-            return encode([status for leader in here for status in leader.scheduler.statuses(now)])
+            return await self._statuses_here()
         leader = self.leaders.get(question.task)
         if not leader or (token := leader.jobs.token_of(question.job)) is None:
             quarantine = self._quarantines.get(question.task)
@@ -182,7 +200,10 @@ class Scheduling(Operators):
             return encode(None if question.is_of_backlog else view)
         scheduler = leader.scheduler
         if question.is_of_backlog:
-            return encode(scheduler.backlog(token, now))
+            backlog = None
+            with contained.reading(f"the forecast of job {question.job}"):
+                backlog = scheduler.backlog(token, now)
+            return encode(backlog)
         if question.shard is not None:
             return encode(FleetView(running=scheduler.running(token, question.shard)))
         workers, slow = scheduler.live_workers(token, now), scheduler.slow_workers(token, now)

@@ -5,9 +5,9 @@ value, such as the list of nodes, the partition map, tokens or workers' bans.
 
 | Keys | How many |
 |---|---|
-| `membership`, `partitions`, `tokens` | One or two each |
+| `membership`, `partitions`, `tokens`, `scheduling/drained` | One or two each |
 | `added/`, `gone/` | One for each node, or reducer, that the cluster has had |
-| `amended/` | For each job that was relabelled, shared or deleted: two, and one for each team |
+| `amended/` | For each job that was amended in any way: two, and one for each team |
 | `record/` | Two for each fleet, within half of the quota |
 | `revoked/`, `scheduling/users/` | One for each token that was revoked, or that a worker has used |
 | `scheduling/limits/` | One for each limit's name |

@@ -89,6 +89,8 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
     # be large, and a deletion could not erase them from the ledger's files. So a removed one goes by the
     # digest of its key, from release 0.15 on.
     label_changes: dict[str, str | None] | None = None
+    priority: int | None = None
+    priority_ms: int = 0
 
     def labels_over(self, in_spec: dict[str, str] | None) -> dict[str, str] | None:
         """The job's labels now."""
@@ -134,10 +136,14 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
                 changes[key] = labels.get(key)
         return self.merged(Amendment(label_changes=changes, labels_ms=at_ms))
 
+    def with_priority(self, priority: int, now_ms: int) -> "Amendment":
+        return replace(self, priority=priority, priority_ms=max(now_ms, self.priority_ms + 1))
+
     def merged(self, other: "Amendment") -> "Amendment":
         """With the later of each change. Nothing undoes a deletion."""
         shared = max(self, other, key=lambda one: one.teams_ms)
         labelled = max(self, other, key=lambda one: one.labels_ms)
+        ranked = max(self, other, key=lambda one: one.priority_ms)
         ever = {team for one in (self, other) for team in (*one.former, *(one.teams or ()))}
         is_deleted = self.is_deleted or other.is_deleted
         labels, former = None if is_deleted else labelled.labels, sorted(ever.difference(shared.teams or ()))
@@ -150,4 +156,6 @@ class Amendment(msgspec.Struct, frozen=True, omit_defaults=True):
             is_deleted,
             held=shared.held,
             label_changes=None if is_deleted else labelled.label_changes,
+            priority=ranked.priority,
+            priority_ms=ranked.priority_ms,
         )

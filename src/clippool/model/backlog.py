@@ -9,6 +9,9 @@ class Backlog(Struct, frozen=True):
     undealt: int
     running: int
     ahead: int = 0  # of other jobs, which will be dealt before this one's last
-    per_s: float = 0  # that its team is dealt, or 0 if that is not known yet
-    draw_s: float = 0  # the fleet's mean
+    per_s: float = 0  # at which those and its own will be dealt
+    draw_s: float = 0  # its mean, or 0 if that is not known yet
     quiet_s: float = 0  # since its last score, or 0 if this scheduler has seen none
+    tail_s: float = 0  # from when its last rollout is dealt, or from now if later, until all have ended
+    doubt: str | None = None  # why its time cannot be told
+    is_blocked: bool = False  # by that reason, it is not getting on at all

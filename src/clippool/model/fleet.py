@@ -15,6 +15,9 @@ Standing = Literal[
     "new", "good", "slow", "hasty", "failing", "suspect", "doubted", "convicted", "probation", "banned"
 ]
 
+# A worker is "draining" after a SIGTERM, or an admin's drain, for as long as it has rollouts.
+Activity = Literal["idle", "working", "draining", "drained", "left", "lost"]
+
 Name = TypeVar("Name", bound=str | UnsetType)
 
 
@@ -105,7 +108,7 @@ class Ruling(msgspec.Struct, frozen=True):
         return self.order, bool(self.verdict), has_digests, msgspec.msgpack.encode(self)
 
 
-class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
+class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """One worker's record with one task. `speed` is relative to the typical worker of the same jobs."""
 
     name: str
@@ -122,6 +125,10 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     closed_jobs: list[str] = []  # final jobs that counted its reports, if it is convicted or banned
     team: str | None = None  # of its token, or whose jobs doubt it
+    activity: Activity | None = None  # None if it is listed only for its standing
+    busy_slots: int = 0
+    has: tuple[str, ...] = ()
+    silent_s: float | None = None  # of one that has gone
 
 
 class WorkerList(msgspec.Struct, frozen=True):
@@ -129,6 +136,8 @@ class WorkerList(msgspec.Struct, frozen=True):
 
     workers: list[WorkerStatus]
     partial: bool = False
+    gone: list[WorkerStatus] = []  # in the last ten minutes, the latest first
+    drained: list[str] = []  # by an admin, whether or not they are live
 
 
 class WorkerChoice(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

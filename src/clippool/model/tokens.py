@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -109,6 +110,11 @@ def teams_in(team: str) -> list[str]:
 def may_report(team: str | None, owner: str | None) -> bool:
     """Whether a caller or worker with this `Caller.team` may report to a job of this owner."""
     return not team or not owner or team == owner or owner in teams_in(team)
+
+
+def may_see_worker(readers: Iterable[str], team: str | None) -> bool:
+    """Whether a worker with this `Caller.team` may run the jobs of any of these teams."""
+    return not team or any(may_report(team, one) for one in readers)
 
 
 def why_not_theirs(job_id: str) -> str:

@@ -2,6 +2,8 @@
 
 import logging
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 STOP_ON_ERROR = "CLIPPOOL_STOP_ON_ERROR"  # the tests set it, so that no such bug passes unseen
 
@@ -16,3 +18,12 @@ def note(what: str, error: Exception) -> None:
         raise error
     count += 1
     logger.error("%s failed", what, exc_info=error)
+
+
+@contextmanager
+def reading(what: str) -> Iterator[None]:
+    """Around work that changes nothing. After a bug in it, the code below the block gives a lesser answer."""
+    try:
+        yield
+    except Exception as error:
+        note(what, error)

@@ -16,6 +16,7 @@ ANSWER, ORDER = np.dtype(fleet.ANSWER.fields), np.dtype(fleet.ORDER.fields)
 GATHER_S, MAX_GATHER_S = 0.05, 0.25
 NO_MESSAGES = Messages(np.zeros(0, np.uint64), np.zeros(0, np.intp), b"")
 FIRST_SEATS = 8
+DRAINED = b"an admin has drained this worker: see `clippool workers undrain`"
 
 Section = tuple[bytes, Array]  # of all the answers, and its size in each
 
@@ -45,6 +46,8 @@ def answers(state: State, now: float) -> Messages:
 def _answer(state: State, due: Array, rows: Array, now: float) -> Messages:
     workers, heads = state.workers, np.zeros(len(due), ANSWER)
     sections = _orders(state, due, rows) if len(rows) else {}
+    if state.drains.names and (flags := state.drains.among(due)).any():
+        sections["refusal_bytes"] = DRAINED * int(flags.sum()), len(DRAINED) * flags
     heads["leader"], heads["session"] = state.leader_id, workers.session.take(due)
     heads["number"] = workers.answers.take(due)
     heads["beat_s"] = workers.beat_s[due] = resting.beats_s(state, due, now)

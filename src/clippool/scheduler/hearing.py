@@ -32,6 +32,8 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     workers.heard_at[heard], workers.listened_s[heard] = now, state.listened_s
     workers.asked_at[heard.compress(~workers.is_unanswered.take(heard))] = now
     workers.slots[heard], workers.is_unanswered[heard] = heads["slots"], True
+    if state.drains.names:
+        state.drains.enforce(heard, heard.compress(~is_next))
     if frames.readings:
         spending.hear(state, frames.readings, worker)
     ended, last_s = _hear_events(state, frames, worker)

@@ -9,6 +9,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.amendments import JobPlace
 from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.wire.fleet import Hello
 
@@ -36,6 +37,8 @@ class Driven(Protocol):
 
     def remove(self, token: int, now: float) -> None:
         """It has closed, or no longer exists. Its draws are stopped."""
+
+    def set_priority(self, place: JobPlace, priority: int, now: float) -> None: ...
 
     def unknown_jobs(self) -> Mapping[int, str]:
         """The ids, by token, of the jobs whose draws workers hold, and which await an `add` or a `remove`."""

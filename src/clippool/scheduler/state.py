@@ -8,6 +8,7 @@ from clippool.model.draws import Runner, Stage
 from clippool.model.index import Index
 from clippool.scheduler.accounts import Accounts
 from clippool.scheduler.columns import Array, Shortlist, where
+from clippool.scheduler.drains import Drains
 from clippool.scheduler.eligibility import Eligibility
 from clippool.scheduler.interface import TURN_S
 from clippool.scheduler.journal import Journal
@@ -35,6 +36,7 @@ from clippool.scheduler.tables import (
     WorkerTable,
 )
 from clippool.wire.fleet import Do
+from clippool.wire.work import WorkerInfo
 
 
 class State:
@@ -58,6 +60,9 @@ class State:
             int, list[str]
         ] = {}  # by token: the ids that workers give the job, which may differ
         self.retells: dict[int, tuple[int, bytes]] = {}  # by link: a session to refuse, and why
+        self.drains = Drains(self.workers)
+        # By name and team, of workers whose rows are freed: when each was last heard, and if it left.
+        self.departed: dict[tuple[str, str | None], tuple[WorkerInfo, float, bool]] = {}
         self.records = RecordList()
         self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
         self.waivers = Shortlist()  # as `seeding` packs them

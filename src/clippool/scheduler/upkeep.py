@@ -1,13 +1,17 @@
 """Stops the draws of workers that may no longer run them, and gives back the rows that nothing names."""
 
+from itertools import islice
+
 import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.scheduler import ending, limits
-from clippool.scheduler.columns import distinct, where
+from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import ACTIVE, OPEN, UNREAD
 from clippool.wire.fleet import Do
+
+MAX_DEPARTED = 1_000
 
 
 def stop_barred(state: State, now: float) -> None:
@@ -21,6 +25,17 @@ def stop_barred(state: State, now: float) -> None:
     is_unsent = draws.owed[rows] == Do.GRANT.value
     ending.deny(state, rows[is_unsent], now)
     ending.lose(state, rows[~is_unsent], Cause.PREEMPTED, now, ages_s=np.zeros(np.count_nonzero(~is_unsent)))
+
+
+def _note_departed(state: State, rows: Array) -> None:
+    workers, departed = state.workers, state.departed
+    for one in zip(
+        *(each[rows].tolist() for each in (workers.info, workers.heard_at, workers.has_left)), strict=True
+    ):
+        departed.pop(subject := (one[0].name, one[0].team), None)
+        departed[subject] = one
+    for subject in list(islice(departed, max(len(departed) - MAX_DEPARTED, 0))):
+        del departed[subject]
 
 
 def tidy(state: State) -> None:
@@ -37,6 +52,7 @@ def tidy(state: State) -> None:
     if (is_spent := (workers.fate > 0) & (workers.busy == 0) & ~workers.has_records).any():
         is_spent[draws.worker] = is_spent[draws.loser] = False
         state.journal.runners = dict(state.journal.runners)  # earlier changes share the old one
+        _note_departed(state, where(is_spent & (workers.kind > 0)))
         for key in workers.key[is_spent].tolist():
             del state.worker_rows[key], state.journal.runners[key]
         np.add.at(state.accounts.shards, workers.account[is_spent], workers.shards[is_spent])

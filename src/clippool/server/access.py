@@ -18,7 +18,7 @@ from clippool.model.job import JobPage
 from clippool.model.limits import MAX_PAGE_JOBS
 from clippool.model.sharing import EVERY_TEAM, MAX_SHARED_WITH, Shared, may_read
 from clippool.model.spec import Spec, key_of
-from clippool.model.tokens import Caller, may_report
+from clippool.model.tokens import Caller, may_see_worker
 from clippool.protocol.reports.values import Closed, Entry, Reader, Search
 from clippool.reducer.jobs import id_of, owner_of, place_of
 from clippool.reducer.process import Reducer
@@ -81,7 +81,7 @@ class Access:
             return fleet
         shown, is_partial = [], fleet.partial
         for worker in fleet.workers:
-            if worker.team and not any(may_report(worker.team, team) for team in caller.reads_as):
+            if not may_see_worker(caller.reads_as, worker.team):
                 continue
             reason, closed_jobs = worker.reason, worker.closed_jobs
             if worker.team not in caller.reads_as and worker.standing in ("convicted", "probation"):
@@ -98,7 +98,9 @@ class Access:
                     is_partial or page.partial,
                 )
             shown.append(replace(worker, reason=reason, closed_jobs=closed_jobs))
-        return WorkerList(shown, is_partial)
+        gone = [one for one in fleet.gone if may_see_worker(caller.reads_as, one.team)]
+        names = {one.name for one in (*shown, *gone)}
+        return WorkerList(shown, is_partial, gone, [name for name in fleet.drained if name in names])
 
     def guard(self, route: Route) -> Route:
         """Every read under a job's path is for that job's readers alone. No call there misses a deletion.

@@ -1,5 +1,6 @@
 """A running job's time left, and whether it is waiting, stalled or late. See docs/reference/dashboard.md."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -13,12 +14,14 @@ from clippool.model.views import Outlook, duration
 from clippool.pooling.counted import by_group_order
 from clippool.pooling.kaplan_meier import lasts
 from clippool.protocol.reports.drawn import drawn_of
+from clippool.protocol.reports.reruns import Failed, have_failed
 from clippool.protocol.reports.values import Reports
 from clippool.stopping import looks_of, order_of
 
 RECENT_SHARE, MIN_RECENT = 0.5, 20  # of a group's reports, which give its pace
 MIN_FLOW_S = 10  # reports that have kept coming for so long show that the time before them was a wait
 MIN_STALL_S, STALL_PAUSES = 60, 5
+OVERRUN, MIN_OVERRUN_S = 2, 2.0  # a silence of so many times the time left has disproved that
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
@@ -30,6 +33,8 @@ class Moment(NamedTuple):
     age_s: float
     backlog: Backlog | None = None
     redone_ms: int = 0  # when shards were last redone
+    failed: Failed = None
+    awaited: str | None = None  # what it would still wait for, if it had every shard
 
 
 class Forecast(NamedTuple):
@@ -75,8 +80,7 @@ class _Pace:
         (shard, share, stamps), group = _shares(spec, reports), spec.group_index()
         self.to_do = np.maximum(1 - np.bincount(shard, share, spec.shards), 0).round(9)  # by shard
         self.seconds: Floats | None = None  # that each shard will still take
-        self.stalled_s = 0.0
-        self.work = float(self.to_do.sum())  # that is left, in shards like the latest
+        self.stalled_s = self.quiet_s = 0.0
         if not len(timed := np.flatnonzero(stamps > 0)):
             return
         came_s = np.clip(now.age_s - (now.wall_ns - stamps[timed]) / 1e9, 0, now.age_s)
@@ -84,7 +88,7 @@ class _Pace:
         timed, ends = keys & (2**31 - 1), lasts(keys >> 31)
         times, sizes = (keys[ends] >> 31) / 100, np.diff(ends, prepend=-1)
         pauses = np.diff(times, prepend=0)
-        quiet_s = min(now.age_s - came_s.max(), now.wall_ns / 1e9 - now.redone_ms / 1e3)
+        self.quiet_s = quiet_s = min(now.age_s - came_s.max(), now.wall_ns / 1e9 - now.redone_ms / 1e3)
         usual_s = max(2 * pauses[0], STALL_PAUSES * pauses[1:].max(initial=0))
         if quiet_s > max(usual_s, min(MIN_STALL_S, spec.deadline_s / 10)):
             self.stalled_s = quiet_s
@@ -95,33 +99,45 @@ class _Pace:
             len(spec.groups or ()), group[shard[timed]], (pauses / sizes).repeat(sizes), share[timed]
         )
         self.seconds = self.to_do * each_s[group]
-        if latest_s := each_s[group[shard[timed[-MIN_RECENT:]]]].mean():
-            self.work = float(self.seconds.sum() / latest_s)
+
+
+def _cannot_tell(outlook: Outlook | None, text: str) -> Forecast:
+    return Forecast(None, None, outlook, text)
 
 
 def forecast(spec: Spec, reports: Reports, now: Moment) -> Forecast:
     pace, backlog = _Pace(spec, reports, now), now.backlog or Backlog(0, 0)
-    if not (to_do := float(pace.to_do.sum())):
-        return Forecast(0)
-    found, queued_s = (
-        Forecast(None if pace.seconds is None or backlog.ahead else float(pace.seconds.sum())),
-        0.0,
-    )
-    per_shard = Layout.of(spec).per_shard or 1
-    if rate := backlog.per_s / per_shard:  # its own pace may be that of its time in the queue
-        queued_s, work = backlog.ahead / backlog.per_s, to_do if backlog.ahead else pace.work
-        found = Forecast(queued_s + bool(backlog.undealt) * work / rate + backlog.draw_s)
+    to_do = float(pace.to_do.sum())
+    if backlog.doubt and backlog.is_blocked:
+        return _cannot_tell("waiting", backlog.doubt)
+    if not to_do:
+        return _cannot_tell("waiting", now.awaited) if now.awaited else Forecast(0)
+    if not spec.task and now.failed and not pace.to_do[~have_failed(now.failed, spec.shards)].any():
+        return _cannot_tell("waiting", "Every shard that it lacks has failed, so it waits for reruns.")
+    found, queued_s = Forecast(), 0.0
+    if backlog.doubt:
+        found = _cannot_tell(None, backlog.doubt)
+    elif backlog.draw_s:
+        queued_s, own_s = (one / (backlog.per_s or math.inf) for one in (backlog.ahead, backlog.undealt))
+        found = Forecast(queued_s + own_s + backlog.tail_s)
+    elif pace.seconds is not None:
+        found = Forecast(float(pace.seconds.sum()))
+        if pace.quiet_s > max(OVERRUN * pace.seconds.sum(), MIN_OVERRUN_S):
+            found = _cannot_tell(None, "Its time cannot be told: its last shards are behind its pace.")
+    elif spec.task:
+        found = _cannot_tell(None, "Its time cannot be told: its scheduler is busy, or is taking the job up.")
+    rate = backlog.per_s / (Layout.of(spec).per_shard or 1)
     is_trickle = pace.seconds is None or to_do < TRICKLE * rate * pace.seconds.sum()
     usual_s = max(STALL_PAUSES * backlog.draw_s, min(MIN_STALL_S, spec.deadline_s / 10))
     stalled_s = pace.stalled_s or backlog.quiet_s * (backlog.quiet_s > usual_s)
     if backlog.ahead and (is_trickle or not backlog.running):
-        text = f"It is queued behind {backlog.ahead:,} of other jobs' rollouts."
-        found = found._replace(outlook="waiting", outlook_text=text)
+        text = f"It is queued behind {backlog.ahead:,} of other jobs' rollouts. {found.outlook_text or ''}"
+        found = found._replace(outlook="waiting", outlook_text=text.rstrip())
     elif backlog.undealt and not backlog.running:
-        return Forecast(None, None, "waiting", "None of its shards is running: it waits for a free slot.")
+        return _cannot_tell("waiting", "None of its shards is running: it waits for a free slot.")
     elif stalled_s:
         text = f"No report has come for {duration(stalled_s)}, which is far longer than usual for it."
-        return Forecast(None, None, "stalled", text)
+        return _cannot_tell("stalled", text)
     if found.time_left_s is None:
         return found
     own_s = found.time_left_s - queued_s

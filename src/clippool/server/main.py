@@ -23,6 +23,7 @@ from clippool import __version__
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.record import Record
 from clippool.dispatch.scheduling import Scheduling
+from clippool.dispatch.steering import Steering
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.store import MAX_SCAN_AGE_S
 from clippool.migration.steps import migrate
@@ -52,6 +53,7 @@ from clippool.server import (
     reports,
     rollouts,
     spending,
+    steering,
     supervised,
     tunnels,
     workers,
@@ -132,7 +134,11 @@ def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, Flee
     router.add(list(map(access.guard, spending.routes(reducer))))
     router.add(health.routes(reducer, Path(settings.data_dir).parent, router))
     fleet = FleetPort(scheduling.gate, router)
-    router.add([*workers.routes(scheduling, reducer, access), *tunnels.routes(reducer, fleet)])
+    steered = Steering(reducer, port, scheduling)
+    router.add(
+        [*workers.routes(scheduling, reducer, access, steered.drains), *tunnels.routes(reducer, fleet)]
+    )
+    router.add(steering.routes(reducer, steered, scheduling, access))
     Record(reducer, port.scheduler_of, router.auth.is_team)
     router.add(
         [

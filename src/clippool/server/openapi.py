@@ -26,6 +26,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.sharing import Shared
 from clippool.model.spec import JOB_ID
 from clippool.model.spending import MeterReading
+from clippool.model.steering import CancelledJobs, CancelRequest, Priority, Queue, Running
 from clippool.model.submission import SpecRequest
 from clippool.model.traces import Logs
 from clippool.model.views import (
@@ -60,6 +61,7 @@ class Operation(NamedTuple):
 
 
 _NO_JOB = {404: "No job has this id", 410: "The job was deleted"}
+_NO_WORKER = {404: "No worker has this name"}
 _CLOSED = {409: "The job is closed"}
 _UNLIKE = _NO_JOB | {409: "A job is not final, or the jobs cannot be compared"}
 
@@ -226,6 +228,33 @@ OPERATIONS = {
     "POST /v1/workers/clear": Operation(
         "clearWorker", "Lift a ban or a conviction", {200: dict}, WorkerChoice
     ),
+    "POST /v1/workers/drain": Operation(
+        "drainWorker",
+        "Let a worker finish what it runs, and give it no more",
+        {200: dict},
+        WorkerChoice,
+        _NO_WORKER,
+    ),
+    "POST /v1/workers/undrain": Operation(
+        "undrainWorker", "Give a drained worker work again", {200: dict}, WorkerChoice, _NO_WORKER
+    ),
+    "GET /v1/queue": Operation("getQueue", "Count queued and running rollouts, and slots", {200: Queue}),
+    "GET /v1/ps": Operation(
+        "listRunning", "List the running rollouts, the longest running first", {200: Running}, errors=_NO_JOB
+    ),
+    "GET /v1/jobs/{id}/priority": Operation(
+        "getPriority", "Read a job's priority", {200: Priority}, errors=_NO_JOB
+    ),
+    "POST /v1/jobs/{id}/priority": Operation(
+        "setPriority", "Change an open job's priority", {200: Priority}, Priority, _NO_JOB | _CLOSED
+    ),
+    "POST /v1/cancel": Operation(
+        "cancelJobs",
+        "Cancel a page of one owner's open jobs that have these labels",
+        {200: CancelledJobs},
+        CancelRequest,
+        {404: "No job of that owner, open or closed, has these labels"},
+    ),
     "GET /v1/limits": Operation("listLimits", "List the named limits", {200: Limits}),
     "POST /v1/limits/set": Operation(
         "setLimit", "Cap the running rollouts or the rate of all jobs that name it", {200: dict}, Limit
@@ -268,6 +297,10 @@ _PARAMETERS: dict[str, Json] = {
     "until": {"type": "string", "format": "date-time", "description": "Accepted before this time."},
     "search": {"type": "string", "description": "Part of the job's id, in any case."},
     "owner": {"type": "string", "description": "The name of the token that submitted the job."},
+    "task": {"type": "string"},
+    "job": {"type": "string", "description": "A job's id."},
+    "jobs": {"type": "string", "description": "The ids of the jobs to list, with commas between them."},
+    "worker": {"type": "string", "description": "A worker's name."},
     "unranked": {"type": "integer", "description": "With 1, say which of these jobs a ranking leaves out."},
 }
 _TOKEN_ERRORS = {

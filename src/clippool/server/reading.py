@@ -238,6 +238,11 @@ def _peek(
     doubted: frozenset[str] = frozenset(),
 ) -> Peek:
     pooled = pool_reports(spec, reports, failed, doubted)
+    coverages = [pooled.metrics[name].rollout_coverage or 0 for name in spec.metric_names]
+    awaited = explaining.waiting_for(
+        spec, spec.shards, coverages or [pooled.rollout_coverage or 0], False, None
+    )
+    now = now._replace(failed=failed, awaited=awaited)
     return replace(explaining.peek(job_id, spec, pooled, now.age_s), **forecast(spec, reports, now)._asdict())
 
 

@@ -128,6 +128,7 @@ class Resume(msgspec.Struct, tag="resume"):
     deadline_s: float = 0  # if it was lengthened
     kept_out: list[str] = []  # the workers that its team has redone
     held: list[str] = []  # as in `Amendment`
+    priority: int | None = None  # if that has changed
 
 
 class ShowBackup(msgspec.Struct, tag="show_backup"):
@@ -270,6 +271,8 @@ def _resumed(spec: Spec, request: Resume) -> Submission:
     fields["deadline_s"] = max(spec.deadline_s, request.deadline_s)
     if request.shared_with is not None:
         fields["shared_with"] = request.shared_with or None
+    if request.priority is not None:
+        fields["priority"] = request.priority
     if request.labels is not None:
         fields["labels"] = {key: value for key, value in request.labels.items() if key} or None
     body = to_json(fields | {"from_job": request.old_id})

@@ -2,12 +2,12 @@
 
 from collections.abc import Awaitable, Callable
 
-import msgspec
+from msgspec.structs import replace
 
+from clippool.dispatch.drains import Drains
 from clippool.dispatch.scheduling import Scheduling
 from clippool.model.codec import to_json
 from clippool.model.errors import Conflict
-from clippool.model.fleet import WorkerList
 from clippool.model.presence import Presence
 from clippool.record.listing import with_doubts
 from clippool.reducer.process import Reducer
@@ -16,10 +16,11 @@ from clippool.server.access import Access
 from clippool.server.routing import Request, Response, Route
 
 
-def routes(scheduling: Scheduling, reducer: Reducer, access: Access) -> list[Route]:
+def routes(scheduling: Scheduling, reducer: Reducer, access: Access, drains: Drains) -> list[Route]:
     async def workers(request: Request) -> Response:
-        fleet = msgspec.json.decode(await scheduling.workers(), type=WorkerList)
-        fleet = WorkerList(with_doubts(fleet.workers, reducer.state.doubts.findings.values()), fleet.partial)
+        fleet = await scheduling.workers()
+        listed = with_doubts(fleet.workers, reducer.state.doubts.findings.values())
+        fleet = replace(fleet, workers=listed, drained=sorted(drains.names))
         return Response(to_json(await access.workers(request.caller, fleet)))
 
     return [

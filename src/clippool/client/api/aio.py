@@ -78,6 +78,7 @@ from clippool.model.result import Redone, Result
 from clippool.model.rollouts import Layout
 from clippool.model.sharing import Shared
 from clippool.model.spending import checked
+from clippool.model.steering import DEFAULT_ROWS, CancelledJobs, CancelRequest, Priority, Queue, Running
 from clippool.model.traces import FailedDraw, Logs
 from clippool.model.views import Close, Explanation, Peek, Redo, Wanted, WantedRollouts
 from clippool.wire.rollouts import COLUMN_ROLLOUTS, PAGES_AT_ONCE, RolloutColumns
@@ -346,6 +347,46 @@ class AsyncClient(AsyncClosesOnExit):
     async def clear(self, worker: str) -> None:
         """Lift a worker's ban or conviction."""
         await self._rule("workers/clear", worker=worker)
+
+    async def drain(self, worker: str) -> None:
+        """Let the worker of this name finish what it runs, and give it no more until `undrain`."""
+        await self._rule("workers/drain", worker=worker)
+
+    async def undrain(self, worker: str) -> None:
+        await self._rule("workers/undrain", worker=worker)
+
+    async def queue(self, *, task: str | None = None, limit: int = DEFAULT_ROWS) -> Queue:
+        """Each task's queued and running rollouts and its slots, and the first open jobs by priority."""
+        return from_json(await self._filtered("queue", task=task, limit=limit), Queue)
+
+    async def ps(
+        self,
+        *,
+        job: str | None = None,
+        worker: str | None = None,
+        task: str | None = None,
+        limit: int = DEFAULT_ROWS,
+    ) -> Running:
+        """The running rollouts that pass every filter, the longest running first."""
+        return from_json(await self._filtered("ps", job=job, worker=worker, task=task, limit=limit), Running)
+
+    async def _filtered(self, path: str, **filters: object) -> bytes:
+        query = urlencode({name: value for name, value in filters.items() if value is not None})
+        return body_of(await self.call("GET", f"/v1/{path}?{query}"))
+
+    async def cancel(
+        self, *, labels: Mapping[str, str], owner: str | None = None, dry_run: bool = False
+    ) -> list[str]:
+        """Cancel your open jobs with all these labels, and return their ids. Admins may name an `owner`.
+
+        Raises `NotFound` if none of that owner's jobs has them, open or closed. `dry_run` only lists them.
+        """
+        ids, page = list[str](), None
+        while page is None or page.next:
+            body = as_body(CancelRequest(labels, owner, dry_run, page.next if page else None))
+            page = from_json(body_of(await self.call("POST", "/v1/cancel", body)), CancelledJobs)
+            ids += page.jobs
+        return ids
 
     async def limits(self) -> dict[str, int | None]:
         """Each named limit, with how many rollouts it lets run at once, or None if it has only a rate."""
@@ -675,6 +716,15 @@ class AsyncJobHandle:
         body = as_body({"deadline_s": deadline_s})
         answer = await self._client.call("POST", f"{self._path}/deadline", body)
         return from_json(body_of(answer), Deadline).deadline_s
+
+    async def priority(self) -> int:
+        """The job's priority as it is now. Its spec keeps the one that it was submitted with."""
+        return from_json(body_of(await self._client.call("GET", f"{self._path}/priority")), Priority).priority
+
+    async def set_priority(self, priority: int) -> int:
+        """Change the open job's priority. Returns it."""
+        answer = await self._client.call("POST", f"{self._path}/priority", as_body({"priority": priority}))
+        return from_json(body_of(answer), Priority).priority
 
     async def allow_version(self, version: str) -> list[str]:
         """Let workers with this version of the task's code run it too. Returns all that were allowed."""

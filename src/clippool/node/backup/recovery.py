@@ -152,7 +152,7 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
                         "the backup has lost a redo, so it cannot say which workers to keep out"
                     )
                 labels = amended.labels_over(old.spec.labels) if amended.labels_ms else None
-                changes = amended.teams, labels, deadline_s, redone, amended.held
+                changes = amended.teams, labels, deadline_s, redone, amended.held, amended.priority
                 request = Resume(home[1], old_id, resumed_id(old_id), *changes)
                 if not amended.is_deleted and await operator.link.call(home[0], request, bool):
                     resumed.jobs[old_id] = request.new_id

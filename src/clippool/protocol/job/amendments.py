@@ -1,6 +1,7 @@
-"""What one reducer knows of jobs' new labels and deletions. `proofs/deletion.pml` models the latter."""
+"""What one reducer knows of jobs' labels, priorities and deletions. `proofs/deletion.pml` models those."""
 
 from collections import defaultdict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -38,6 +39,8 @@ class Amendments:
         self.are_read = False  # from the ledger. Until then, any result on this disk may be a deleted one
         self.deleted: dict[int, tuple[int, ...]] = {}  # by key, when each such job was accepted
         self.unerased: set[int] = set()  # those that this reducer's disk may still have
+        self.priorities: dict[JobPlace, tuple[int, int]] = {}  # when each was changed, and to what
+        self.on_priority: Callable[[JobPlace, int], None] = lambda job, priority: None
         self._labelled: dict[JobPlace, Amendment] = {}
         self._by_label: dict[tuple[str, str | None], set[JobPlace]] = defaultdict(set)
 
@@ -46,6 +49,9 @@ class Amendments:
         accepted_ms, key = job
         if accepted_ms in (deleted := self.deleted.get(key, ())):
             return
+        if amendment.priority is not None and amendment.priority_ms > self.priorities.get(job, (0, 0))[0]:
+            self.priorities[job] = amendment.priority_ms, amendment.priority
+            self.on_priority(job, amendment.priority)
         after = (before := self._labelled.get(job, Amendment())).merged(amendment)
         old, new = ((one.labels or one.label_changes or {}).items() for one in (before, after))
         for label in new - old:
@@ -58,6 +64,7 @@ class Amendments:
             self.deleted[key] = *deleted, accepted_ms
             self.unerased.add(key)
             self._labelled.pop(job, None)
+            self.priorities.pop(job, None)
         elif after.labels is not None or after.label_changes is not None:
             self._labelled[job] = after
 

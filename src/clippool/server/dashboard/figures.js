@@ -62,10 +62,10 @@ function redrawnTile({ redrawn = {}, age_correction }) {
   return tile("Stand-ins", whole(causes.reduce((sum, [, own]) => sum + own, 0)), `For lost draws: ${why}${moved}`);
 }
 
-function timeLeftTile({ time_left_s, next_look_s, deadline_in_s }) {
+function timeLeftTile({ time_left_s, next_look_s, deadline_in_s, outlook, outlook_text }) {
   const sooner = next_look_s && `Or ${duration(next_look_s)}, if it meets its goal at the next look. `;
   const left = time_left_s === null ? "Unknown" : duration(time_left_s);
-  return time_left_s !== 0 && tile("Time left", left, [sooner, `The deadline is in ${duration(deadline_in_s)}`]);
+  return time_left_s !== 0 && tile("Time left", left, [sooner, !outlook && outlook_text && `${outlook_text} `, `The deadline is in ${duration(deadline_in_s)}`]);
 }
 
 export function tiles(job, peek) {

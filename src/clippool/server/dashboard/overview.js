@@ -7,6 +7,7 @@ import { PHONE, PHONE_ROWS, scaleOf, span, table, time, warning, whole, withCode
 import { leastCoverage } from "./figures.js";
 import { historyCard } from "./history.js";
 import { nodesCard } from "./nodes.js";
+import { getPlaces, placeNote, queuedBadge } from "./queue.js";
 import { FLEET_IS_PARTIAL, distinctWorkers, getWorkers, isTroubled, standingBadge } from "./workers.js";
 
 const JOBS_PER_PAGE = 50;
@@ -63,9 +64,10 @@ function workersCard(view, jobs, looks, fleet) {
   );
 }
 
-function jobRow(job, progress, { fleet, looks, unranked }, query) {
+function jobRow(job, progress, { fleet, looks, places, unranked }, query) {
+  const place = job.status === "running" && places.get(job.id);
   const peek = progress && !progress.waiting_for ? looks.get(job.id)?.peek : null;
-  const waitingFor = progress?.waiting_for ?? peek?.outlook_text;
+  const waitingFor = progress?.waiting_for ?? (peek?.outlook && peek.outlook_text);
   const coverage = progress ? leastCoverage(progress) : Math.min(job.coverage, job.rollout_coverage ?? 1);
   const isBound = job.status === "running" && !progress && coverage; // the list counts shards, and not scores
   const scale = scaleOf(job.interval, job.estimate);
@@ -75,7 +77,9 @@ function jobRow(job, progress, { fleet, looks, unranked }, query) {
     [jobLink(job.id), labelBadges(job.labels, query.getAll("label")), waitingFor && quiet(withCode(waitingFor))],
     [
       badge(job.status),
-      peek?.outlook && badge(peek.outlook, "warn"),
+      queuedBadge(place),
+      peek?.outlook && !(peek.outlook === "waiting" && queuedBadge(place)) && badge(peek.outlook, "warn"),
+      placeNote(place),
       job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`),
       barredIn(fleet, job.id).length && (unranked?.[job.id] === "replaced" ? badge("replaced", "") : badge("needs a redo", "bad")),
     ],
@@ -112,7 +116,7 @@ function jobsCard(page, jobs, known, query, isFiltered) {
 export function overviewPage(query) {
   const isFiltered = FILTERS.some((name) => query.get(name));
   const hasHistory = query.get("label") && (query.get("status") || "final") === "final";
-  let [page, history, jobs] = [null, null, []];
+  let [page, history, jobs, places] = [null, null, [], new Map()];
   let fleet = { workers: [], partial: false };
   const [looks, loadCrews] = [new Map(), crewLoader()];
 
@@ -152,7 +156,9 @@ export function overviewPage(query) {
     view.redraw();
     if (!isFiltered) loadRunning(view);
     const asked = page.jobs.map((job) => getJob(job.id));
+    const placed = getPlaces(page.jobs).catch(() => new Map());
     jobs = (await Promise.allSettled(asked)).flatMap((answer) => answer.value ?? []);
+    places = await placed;
   }
 
   async function load(view) {
@@ -166,7 +172,7 @@ export function overviewPage(query) {
       view.cluster &&
       html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, looks, fleet)),
     history?.jobs?.length && historyCard(view, query.getAll("label"), history),
-    page && jobsCard(page, jobs, { fleet, looks, unranked: page.unranked }, query, isFiltered),
+    page && jobsCard(page, jobs, { fleet, looks, places, unranked: page.unranked }, query, isFiltered),
   ];
   return { load, draw, showsNodes: true, isList: true };
 }

@@ -1,0 +1,58 @@
+"""Keeps this reducer's list of drained workers current. It is read before the reducer may lead a task."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from clippool.ledger.drains import change_drained, read_drained
+from clippool.model.errors import Unavailable
+from clippool.model.presence import Presence
+from clippool.protocol.timing import RETRY_S
+from clippool.reducer.process import Reducer
+
+FOLLOW_EVERY_S = 5.0  # for a reducer that was not told of a change
+
+
+class Drains:
+    def __init__(self, reducer: Reducer, on_change: Callable[[], None]) -> None:
+        self.names = frozenset[str]()
+        self._reducer, self._store, self._on_change = reducer, reducer.ports.store, on_change
+        self._asked = self._answered = 0
+        reducer.before_voting.append(self._start)
+        reducer.peers.handle_extension("drained", self._on_told)
+
+    async def _start(self) -> None:
+        while not self._answered:
+            try:
+                await self._read()
+            except Unavailable:
+                await asyncio.sleep(10 * RETRY_S)
+        self._reducer.tasks.every(FOLLOW_EVERY_S, self._follow)
+
+    async def _follow(self) -> None:
+        """A scan is cheap but may be stale, so it only says whether to read."""
+        if await read_drained(self._store, is_fresh=False) != self.names:
+            await self._read()
+
+    async def _read(self) -> None:
+        number = self._asked = self._asked + 1
+        names = await read_drained(self._store, is_fresh=True)
+        if number > self._answered:
+            self._answered, before, self.names = number, self.names, names
+            if names != before:
+                self._on_change()
+
+    async def _on_told(self, _body: bytes) -> bytes:
+        await self._read()
+        return b""
+
+    async def change(self, name: str, is_drained: bool, nonce: str, presence: Presence) -> None:
+        """Returns once every reducer that answers has it."""
+        peers = self._reducer.peers
+        await change_drained(self._store, name, is_drained, nonce, presence)
+
+        async def tell(reducer: str) -> None:
+            with suppress(Unavailable):
+                await peers.call_extension(reducer, "drained", b"")
+
+        await asyncio.gather(*(tell(one) for one in peers.everyone if not peers.is_lost(one)))
