@@ -1,17 +1,7 @@
 """A load belongs to no attempt, so it needs a limit of its own."""
 
 from clippool.model.limits import MAX_REST_S
-from clippool.model.preparing import FIRST_PATIENCE_S, Patience, Tenure
-
-
-def test_what_is_loaded_is_kept_while_it_has_work_but_not_for_ever():
-    tenure = Tenure()
-    assert not tenure.is_in_use(0)
-    tenure.note_load(0, 4)
-    assert tenure.is_in_use(4)
-    for now in range(5, 100):
-        tenure.note_use(now)
-        assert tenure.is_in_use(now) == (now < 44)
+from clippool.model.preparing import FIRST_PATIENCE_S, Patience
 
 
 def test_a_load_goes_on_while_its_job_asks_and_each_one_that_is_given_up_doubles_the_wait():

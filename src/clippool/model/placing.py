@@ -1,5 +1,6 @@
 """The names by which a job says where its rollouts belong."""
 
+import hashlib
 from typing import Annotated
 
 from msgspec import Meta
@@ -12,3 +13,9 @@ Need = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._:/@-]{0,63}(?![\s\S
 Needs = Annotated[tuple[Need, ...], Meta(max_length=MAX_NEEDS)]
 Has = Annotated[tuple[Need, ...], Meta(max_length=MAX_HAS)]
 Affinity = Annotated[str, Meta(min_length=1, max_length=MAX_AFFINITY_CHARS)]
+
+
+def as_affinity(name: str) -> str:
+    """A longer name ends in its digest."""
+    digest = hashlib.blake2b(name.encode(errors="replace"), digest_size=8).hexdigest()
+    return name if len(name) <= MAX_AFFINITY_CHARS else name[: MAX_AFFINITY_CHARS - len(digest)] + digest

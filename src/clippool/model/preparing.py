@@ -1,16 +1,18 @@
 """What a function loads before its first draw, as a model, and when a worker gives up on that."""
 
-import math
+import functools
+import inspect
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple, cast
 
 from clippool.model.limits import MAX_REST_S
+from clippool.model.shard import Function
 
 PREPARING_RETRY_S = 1
 FIRST_PATIENCE_S = 10.0
-KEPT_FOR_LOADS, IDLE_S = 10, 1.0
+_MARK = "__clippool_loader__"
 _OF_THE_WORKER = "This is the worker's error, so no rollout gets the score that the job declares for errors."
 
 
@@ -28,8 +30,54 @@ def is_of_set_up(error: BaseException) -> bool:
     return _OF_THE_WORKER in getattr(error, "__notes__", ())
 
 
+class Loader(NamedTuple):
+    """How a worker loads a job's affinity before that job's draws start."""
+
+    load: Callable[[str, Any], object]  # takes the affinity and the job's `params`
+    is_by_job: bool = False  # and not only once for each affinity
+    is_in_place: bool = False  # it frees what it loaded before, so a switch needs no new process
+
+
+def loads(load: Callable[[str], object]) -> Callable[[Function], Function]:
+    """Have a worker call `load(affinity)` in each process, before it starts a rollout of that affinity.
+
+    The time that it takes counts toward no rollout's length or time limit.
+
+    >>> @loads(print)
+    ... def run(shard): ...
+    >>> loader_of(run).load("step-100", None)
+    step-100
+    """
+    if not callable(load) or inspect.iscoroutinefunction(load):
+        raise TypeError(f"@clippool.loads takes a plain function of an affinity, not {load!r}")
+    return lambda function: with_loader(function, Loader(lambda affinity, _: load(affinity)))
+
+
+def with_loader(function: Function, loader: Loader) -> Function:
+    is_markable = inspect.isfunction(function) or isinstance(function, functools.partial)
+    setattr(marked := function if is_markable else functools.partial(function), _MARK, loader)
+    return cast(Function, marked)
+
+
+def loader_of(function: object) -> Loader | None:
+    if isinstance(function, Preparing):
+        return function.loader
+    if isinstance(loader := getattr(function, _MARK, None), Loader):
+        return loader
+    return loader_of(function.func) if isinstance(function, functools.partial) else None
+
+
 class Preparing(ABC):
-    """A shard function that has something to load first, which a worker does outside any draw."""
+    """A function that has something to load first, which a worker does outside any draw.
+
+    For a job with no affinity, the worker hands its draws back meanwhile.
+    """
+
+    is_in_place = False  # as in `Loader`
+
+    @functools.cached_property
+    def loader(self) -> Loader:
+        return Loader(lambda _, params: self.prepare(params), True, self.is_in_place)
 
     @abstractmethod
     def is_ready(self, params: Any) -> bool: ...
@@ -62,20 +110,3 @@ class Patience:
             self._due_at, self._wait_s = now, 2 * self._wait_s
             return True
         return False
-
-
-class Tenure:
-    """What is loaded is kept while it has work, or jobs that take turns would leave time for little else."""
-
-    def __init__(self) -> None:
-        self._kept_until = self._used_until = -math.inf
-
-    def note_load(self, began_at: float, now: float) -> None:
-        self._used_until = now + FIRST_PATIENCE_S  # by then its job has asked again
-        self._kept_until = now + KEPT_FOR_LOADS * (now - began_at)
-
-    def note_use(self, now: float) -> None:
-        self._used_until = min(now + IDLE_S, self._kept_until)
-
-    def is_in_use(self, now: float) -> bool:
-        return now < self._used_until

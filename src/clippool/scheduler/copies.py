@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.model.spans import spans
 from clippool.scheduler import families as kin
-from clippool.scheduler import runs
+from clippool.scheduler import placing, runs
 from clippool.scheduler.columns import NO_ROWS, Array, are_first, grouped, ranks, totals, where
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import NO_SCORE, REPLICA
@@ -38,14 +38,14 @@ def are_missing(state: State) -> Array:
     return state.workers.listened_s < state.listened_s - state.lag_s - MISSED_BEAT_S
 
 
-def _due(state: State, now: float) -> Array:
+def due_now(state: State, now: float) -> Array:
     families = state.families
     return where((families.wanted > 0) & (families.due_at <= now) & (state.jobs.left.take(families.job) > 0))
 
 
 def wanted(state: State, now: float) -> Array:
     """By job."""
-    due = _due(state, now)
+    due = due_now(state, now)
     return totals(state.families.job[due], state.families.wanted[due], state.jobs.capacity)
 
 
@@ -61,8 +61,9 @@ class Spread:
         zones, zone = np.unique(workers.zone[sound], return_inverse=True)
         counts = np.bincount(workers.kind[sound] * len(zones) + zone, minlength=len(matrix) * len(zones))
         counts = matrix.T @ counts.reshape(len(matrix), len(zones))
-        self.workers = counts.sum(1).take(state.jobs.audience)
+        self.workers = placing.count_holding(state, is_sound & ~are_missing(state))
         self.zones = np.count_nonzero(counts, 1).take(state.jobs.audience) * (state.jobs.copies > 1)
+        self.zones = self.zones * ~placing.are_placed(state)  # theirs may all be in one
         self.copies = np.minimum(state.jobs.copies, np.maximum(self.workers, 1))
 
 
@@ -74,9 +75,11 @@ def place(
     A seat may get neither. Under `replicate`, most are left for the copies of what is dealt now.
     """
     families, jobs, family = state.families, state.jobs, np.zeros(len(job), np.intp)
-    due, idle, deck = _due(state, now), 0, jobs.undealt - jobs.kept_back
+    due, idle, deck = due_now(state, now), 0, jobs.undealt - jobs.kept_back
     is_owed = _take_owed(state, worker, ((spread.copies > 1) & (deck > 0)).take(job))
     due = due[np.isin(families.job[due], job)]
+    if state.has_split_jobs and len(worker):  # the seats' workers have the same
+        due = due[placing.meet_needs(state, worker[0], families.job[due], families.group[due])]
     if is_by_shard:
         due, keys = _by_shard(state, due)
         due = due.compress(are_first(keys))
@@ -121,7 +124,7 @@ def _by_shard(state: State, own: Array) -> tuple[Array, Array]:
 def follow(state: State, heads: Array, worker: Array, now: float) -> tuple[Array, Array]:
     """A shard function's copy serves all later rollouts that want one. Returns those draws and workers."""
     draws, families, at = state.draws, state.families, where(state.draws.family.take(heads))
-    due, keys = _by_shard(state, _due(state, now))
+    due, keys = _by_shard(state, due_now(state, now))
     heads, worker = heads.take(at), worker.take(at)
     job, rollout = draws.job.take(heads), draws.rollout.take(heads)
     firsts = (families.job.take(due) << 32 | families.rollout.take(due)).searchsorted(

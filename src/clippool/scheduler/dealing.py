@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from clippool.scheduler import copies, decks, ending, limits, retries, runs
+from clippool.scheduler import copies, decks, ending, limits, loads, piles, placing, retries, runs
 from clippool.scheduler.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
 from clippool.scheduler.shares import Shares, apportion
 from clippool.scheduler.state import State
@@ -40,11 +40,11 @@ def are_sound(state: State) -> Array:
 
 def sound_workers(state: State) -> Array:
     """By job: how many may run it."""
-    return _by_job(state, are_sound(state))
+    return placing.count_able(state, are_sound(state))
 
 
 def able_workers(state: State) -> Array:
-    """The same with the slow ones, which run the jobs that no other may."""
+    """By job: how many may run some of it, with the slow ones, which run what no other may."""
     return _by_job(state, are_present(state) & ~state.workers.is_failing)
 
 
@@ -78,6 +78,7 @@ class Dealer:
         self._budget = int(MAX_GRANTS * (BEHIND_S / max(state.lag_s, BEHIND_S)) ** 2) + 1
         if self.supply.any():
             may_wait = (state.lag_s <= BEHIND_S) & (workers.failing_since == np.inf)  # or they may all fail
+            may_wait &= ~workers.is_cold
             target = np.where(may_wait, workers.target, workers.slots)
             target = runs.targets(state, target) if state.has_shard_workers else target
             left: Array | int = 0
@@ -114,6 +115,7 @@ class Dealer:
         `later` is by job: the seats that the next call has for it, for which it keeps its share of a limit.
         """
         state, jobs, takers = self._state, self._state.jobs, where(room)
+        takers = takers.compress(~state.workers.is_switching.take(takers))
         takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
         pools = [
             (own, may_run, np.minimum(room[own], self._most_grants(own)))
@@ -131,12 +133,25 @@ class Dealer:
                 supply = np.minimum(
                     supply, self._waiting(-((jobs.kept_back - jobs.undealt) // jobs.shard_cards), now)
                 )
+            if state.has_split_jobs:
+                supply = np.minimum(supply, piles.waiting(state, own[0], self._reruns, now))
+            if state.has_preempting_jobs:
+                supply = self._less_preempted(supply)
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
                 served, counts, are_small = self.shares.split(supply, count)
                 self._budget -= (count := int(counts.sum()))
                 self._grant(served, counts, are_small, self._spread(own, seats, count), now)
             if is_by_shard:
                 self.supply = np.minimum(self.supply, self._waiting(jobs.undealt - jobs.kept_back, now))
+
+    def _less_preempted(self, supply: Array) -> Array:
+        """A job has no turn in the rounds while it could only be granted draws that would be stopped."""
+        jobs = self._state.jobs
+        urgent = where(jobs.preempts & (supply > 0))
+        highest = np.full(len(self._state.eligibility.owners) + 1, np.iinfo(np.intp).min)
+        np.maximum.at(highest, jobs.owner.take(urgent), jobs.priority.take(urgent))
+        left: Array = supply * (jobs.priority >= highest.take(jobs.owner))
+        return left
 
     def _pools(self, takers: Array, are_wanted: Array) -> Iterator[tuple[Array, Array]]:
         """Workers that may run the same wanted jobs, and those jobs. Those with least choice come first."""
@@ -147,6 +162,7 @@ class Dealer:
             defaultdict[tuple[bytes, frozenset[int], bool], list[Array]](list),
             state.workers.runs_shards,
         )
+        is_placing = state.has_split_jobs or state.has_affinities
         if unfit:
             is_unfit = np.isin(takers, list(unfit))
             for worker in takers[is_unfit].tolist():
@@ -160,7 +176,8 @@ class Dealer:
         for pool in sorted(pools, key=lambda pool: (pool[0].count(1), -len(pool[1]), not pool[2])):
             may_run = np.frombuffer(pool[0], bool).take(audiences) & are_wanted
             may_run[list(pool[1])] = False
-            yield np.concatenate(pools[pool]), may_run
+            own = np.concatenate(pools[pool])
+            yield from placing.cut_pool(state, own, may_run) if is_placing else [(own, may_run)]
 
     def _most_grants(self, workers: Array) -> Array:
         """Ends that await their receipts hold seats too, but only a large range can run out."""
@@ -209,6 +226,11 @@ class Dealer:
             is_kept = (rows > 0) | (rank >= 0)
             job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
         fresh = where(rank >= 0)
+        if state.has_split_jobs and len(fresh):
+            is_kept = np.ones(len(job), bool)
+            is_kept[fresh] = piles.lay_out(state, worker[0], job.take(fresh))
+            job, rank, rows, worker, urgency = (one[is_kept] for one in (job, rank, rows, worker, urgency))
+            fresh = where(rank >= 0)
         if is_by_shard and (jobs.per_shard.take(served) > 1).any():
             rows[fresh] = runs.from_decks(state, job.take(fresh))
             rows, worker, urgency = (one.compress(rows) for one in (rows, worker, urgency))
@@ -224,6 +246,8 @@ class Dealer:
         draws.urgency[rows] = urgency
         state.grant(rows, worker, now)
         np.subtract.at(state.workers.allowance, worker, 1.0)
+        if state.has_affinities:
+            loads.note_grants(state, rows, now)
         if has_copies and is_by_shard:
             state.grant(*followers, now)
         if len(begun):
@@ -239,6 +263,9 @@ class Dealer:
         is_served[job] = True
         queued = state.draws.job.take(self._reruns)
         at = where(is_served.take(queued))
+        if state.has_split_jobs and len(worker):
+            groups = state.draws.group.take(self._reruns.take(at))
+            at = at.compress(placing.meet_needs(state, worker[0], queued.take(at), groups))
         at = grouped(at, queued.take(at))
         queued = queued.take(at)
         first = queued.searchsorted(job)
@@ -246,7 +273,8 @@ class Dealer:
         again, is_kept = where(rank < reruns), np.ones(len(job), bool)
         if len(again):
             rows[again] = self._reruns[taken := at[first[again] + rank[again]]]
-            self._reruns, has_others = np.delete(self._reruns, taken), sound_workers(state)[job[again]] > 1
+            self._reruns = np.delete(self._reruns, taken)
+            has_others = placing.have_others(state, rows[again], worker[again], are_sound(state))
             is_kept[again] = retries.may_run_on(state, rows[again], worker[again], has_others, now)
         return rank - reruns, is_kept
 

@@ -80,6 +80,7 @@ def take_shards(state: State, own: Array, counts: Array) -> tuple[Array, Array, 
     """The cards of up to so many shards of each job: their shard's place among all, rollouts and groups."""
     decks, jobs = state.decks, state.jobs
     most = np.minimum(counts * jobs.shard_cards.take(own), (jobs.undealt - jobs.kept_back).take(own))
+    most = np.where(jobs.is_split.take(own), decks.size.take(own), most)  # `piles` has laid those out
     for at in where((most > decks.size.take(own)) | ~jobs.is_by_shard.take(own)).tolist():
         jobs.is_by_shard[own[at]] = True
         _refill(state, own.item(at), most.item(at))

@@ -11,6 +11,7 @@ import numpy as np
 
 from clippool.model.fleet import Subject, Verdict
 from clippool.model.scopes import barred_from, is_barred
+from clippool.model.spec import key_of
 from clippool.model.tokens import may_report
 from clippool.record.doubts import UNOWNED
 from clippool.scheduler.columns import NO_ROWS, Array, where
@@ -26,6 +27,7 @@ class Terms(NamedTuple):
     version: str | None
     without: frozenset[str]
     versions: frozenset[str] = frozenset()  # that it is tied to. With none, it takes the heaviest
+    needs: frozenset[frozenset[str]] = frozenset()  # of its groups. A worker must meet those of one
 
 
 class Traits(NamedTuple):
@@ -36,6 +38,11 @@ class Traits(NamedTuple):
     runs_rollouts: bool  # and not whole shards
     name: str
     code: str  # its declared version, or else its fingerprint
+    has: frozenset[str] = frozenset()  # as far as some job needs it
+
+
+def key_of_needs(needs: frozenset[str]) -> int:
+    return key_of(" ".join(sorted(needs))) if needs else 0
 
 
 class Eligibility:
@@ -50,6 +57,7 @@ class Eligibility:
         self._matrix: Array | None = None
         self._doubted: tuple[Array, Array] | None = None  # `allowed`, and which of that is avoided
         self._heeded: Array | None = None  # the first less the second
+        self._meets: tuple[Array, Array, Array] | None = None  # keys of needs, who meets each, and `circles`
         self._weights: dict[Traits, float] = {}
         self._chosen: dict[Terms, str | None] = {}  # as the matrix has it, for the terms with no versions
         self._renumber()
@@ -109,6 +117,25 @@ class Eligibility:
                 self._matrix[[self._kinds[one] for one in admitted if one.code in versions], audience] = True
         return self._matrix
 
+    def meet(self, kind: Array, needs: Array) -> Array:
+        """Whether workers of each kind meet the needs that have that key."""
+        keys, matrix, _ = self._placing()
+        flags: Array = matrix[kind, keys.searchsorted(needs)]
+        return flags
+
+    @property
+    def circles(self) -> Array:
+        """By kind: the key of what it has."""
+        return self._placing()[2]
+
+    def _placing(self) -> tuple[Array, Array, Array]:
+        if not self._meets:
+            sets = {key_of_needs(one): one for terms in self._audiences for one in terms.needs}
+            keys, offers = sorted({0, *sets}), [one.has for one in self.traits]
+            matrix = np.array([[has.issuperset(sets.get(key, ())) for key in keys] for has in offers])
+            self._meets = np.array(keys, np.uint64), matrix, np.array([*map(key_of_needs, offers)], np.uint64)
+        return self._meets
+
     def _admitted(self, terms: Terms) -> list[Traits]:
         """Whatever their code."""
         barred = barred_from(terms.owner, self.verdicts)
@@ -135,7 +162,7 @@ class Eligibility:
 
     def add_job(self, job: int) -> None:
         terms = self._jobs.terms[job]
-        if terms.without <= self._named:
+        if terms.without <= self._named and all(one <= self.needed for one in terms.needs):
             self._number_job(job)
         else:
             self._renumber()
@@ -145,9 +172,10 @@ class Eligibility:
         name = info.name if info.name in self._named else ""
         self.has_narrowed |= bool(name)
         code = info.task_version or info.code or ""
-        traits = Traits(info.team, info.task_version, info.form == "rollout", name, code)
+        has = self.needed.intersection(info.has)
+        traits = Traits(info.team, info.task_version, info.form == "rollout", name, code, has)
         if traits not in self._kinds:
-            self._kinds[traits], self._matrix = len(self._kinds) + 1, None
+            self._kinds[traits], self._matrix, self._meets = len(self._kinds) + 1, None, None
             self.has_several_versions |= code != next(iter(self._kinds)).code
         self._workers.kind[worker] = self._kinds[traits]
 
@@ -162,6 +190,7 @@ class Eligibility:
     def _number_job(self, job: int) -> None:
         if (terms := self._jobs.terms[job]) not in self._audiences:
             self._audiences[terms], self._matrix = len(self._audiences) + 1, None
+            self._meets = None if terms.needs else self._meets
         self._jobs.audience[job] = self._audiences[terms]
         self._jobs.owner[job] = self.owners.setdefault(terms.owner, len(self.owners))
 
@@ -169,6 +198,8 @@ class Eligibility:
         jobs = where(self._jobs.stage == ACTIVE)
         self._named = {name for name, _ in self.verdicts}.union(*(t.without for t in self._jobs.terms[jobs]))
         self._named.update(*self.avoided.values())
+        self.needed = frozenset[str]().union(*{one for t in self._jobs.terms[jobs] for one in t.needs})
+        self._meets = None
         self._kinds: dict[Traits, int] = {}
         self.has_several_versions = False
         self._audiences: dict[Terms, int] = {}
@@ -185,6 +216,7 @@ class Eligibility:
 def _admits(terms: Terms, barred: frozenset[Subject], worker: Traits) -> bool:
     return (
         terms.version in (None, worker.version)
+        and (not terms.needs or any(one <= worker.has for one in terms.needs))
         and may_report(worker.team, terms.owner)
         and worker.name not in terms.without
         and not is_barred(barred, terms.owner, worker.name, worker.team)

@@ -4,7 +4,7 @@ A broken worker often answers instantly, and no estimator can outvote a majority
 the median worker's draws take over `TOO_FAST` times as long as its own, or while it has scored far more than
 that worker, who has yet to score. It is then granted draws only as fast as the others' slots get through
 them. That may be unfair to one that runs a job of brief draws, so others that are as quick there can vouch
-for it.
+for it. Where workers differ in what they have or hold, the median is that of its own circle.
 
 One that goes on all the same is *unvouched*: the quicker of two, one that has waited too long for the others,
 and an instant one that was hasty before, or beside which a fifth of the fleet is far slower.
@@ -13,6 +13,7 @@ and an instant one that was hasty before, or beside which a fifth of the fleet i
 import numpy as np
 
 from clippool.model.note import Note
+from clippool.scheduler import placing
 from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.dealing import are_present, are_sound
 from clippool.scheduler.lengths import Running, bins_of
@@ -48,6 +49,24 @@ def _are_too_fast(state: State, own: Array, others_s: Array, *, in_looks: bool =
     return flags & (own_s * per_shard < INSTANT_S) if len(others_s) < MIN_WORKERS else flags
 
 
+def _are_fast_in_circles(state: State, own: Array, usual_s: Array, is_instant: Array) -> Array:
+    """An instant worker that holds an affinity alone is compared with all that have what it has."""
+    workers = state.workers
+    others_s, peers = _medians(placing.circles(state).take(own), usual_s)
+    wider_s, wider = _medians(state.eligibility.circles.take(workers.kind.take(own)), usual_s)
+    others_s, scored = np.where(peers > 1, others_s, wider_s), workers.scored.take(own)
+    is_shown = scored >= MIN_SCORES * np.where(others_s < np.inf, 1, workers.slots.take(own))
+    flags: Array = TOO_FAST * (_lengths_s(state).take(own) + NOISE_S / _per_shard(state, own)) < others_s
+    return flags & (is_instant & (wider > 1) | is_shown & (peers >= MIN_WORKERS))
+
+
+def _medians(keys: Array, values: Array) -> tuple[Array, Array]:
+    """For each value: the median of those that have its key, and their number."""
+    _, whose, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    medians = values.take(np.lexsort((values, whose))).take(counts.cumsum() - counts + counts // 2)
+    return medians.take(whose), counts.take(whose)
+
+
 def _lengths_s(state: State) -> Array:
     lengths_s: Array = state.workers.exposure_s / np.maximum(state.workers.ends, 1)
     return lengths_s
@@ -57,7 +76,7 @@ def hold_back(state: State, now: float) -> None:
     """It is cheap, and must be called often: an instant worker can win a job in a second."""
     workers, is_shown = state.workers, state.accounts.is_hasty.take(state.workers.account)
     workers.was_hasty[:] = is_shown
-    own = where(are_sound(state) & ((workers.busy > 0) | (workers.ends > 0) | is_shown))
+    own = where(are_sound(state) & ((workers.busy > 0) | (workers.ends > 0) | is_shown) & ~workers.is_cold)
     lengths_s, scored, slots = _lengths_s(state).take(own), workers.scored.take(own), workers.slots.take(own)
     news, workers.counted[:], is_shown = (
         scored - workers.counted.take(own),
@@ -69,6 +88,9 @@ def hold_back(state: State, now: float) -> None:
     is_instant = (lengths_s * _per_shard(state, own) < INSTANT_S) & ((scored > 0) | is_shown)
     if len(own) < 2:
         is_fast = is_instant & (now < workers.joined_at[own] + ALONE_S)
+    elif np.ptp(placing.circles(state).take(own)):
+        is_fast = _are_fast_in_circles(state, own, np.where(scored > 0, usual_s, np.inf), is_instant)
+        state.accounts.is_hasty[workers.account[own[~is_fast & (scored > 0)]]] = False
     elif 2 * np.count_nonzero(scored) > len(own):
         is_fast = _are_too_fast(state, own, np.where(scored > 0, usual_s, np.inf))
         is_fast &= is_instant | (scored >= MIN_SCORES)
@@ -119,16 +141,17 @@ def review(state: State, running: Running) -> None:
     if not len(fast := where(workers.is_fast & ~workers.has_passed)):
         return
     lengths_s, job = _lengths_s(state), state.draws.job.take(running.rows)
-    for last in distinct(workers.last_job[fast]).tolist():
+    circles = state.eligibility.circles.take(workers.kind)
+    for last, circle in sorted({*zip(workers.last_job[fast].tolist(), circles[fast].tolist(), strict=True)}):
         own, at, oldest_s = (
-            fast[workers.last_job[fast] == last],
+            fast[(workers.last_job[fast] == last) & (circles[fast] == circle)],
             where(job == last),
             np.zeros(workers.capacity),
         )
         np.maximum.at(oldest_s, running.worker[at], running.age_s[at].astype(float))
         # One that has lately scored in this job is as quick as its record. Another may be as slow as any.
         has_scored = (workers.last_job == last) & (workers.counted > 0)  # which `usual_s` has taken in
-        seen = where((has_scored | (oldest_s > 0)) & are_sound(state))
+        seen = where((has_scored | (oldest_s > 0)) & are_sound(state) & (circles == circle))
         if len(seen) < 2:
             continue
         least_s, most_s = (np.where(has_scored, workers.usual_s, one)[seen] for one in (oldest_s, np.inf))
@@ -143,11 +166,15 @@ def review(state: State, running: Running) -> None:
 def name_unvouched(state: State, are_due: Array) -> None:
     """In those of these jobs that each has scored in."""
     jobs, workers, lengths_s = state.jobs, state.workers, _lengths_s(state)
-    others = where(are_present(state) & ~workers.is_failing & ((workers.busy > 0) | (workers.ends > 0)))
+    is_active = are_present(state) & ~workers.is_failing & ((workers.busy > 0) | (workers.ends > 0))
+    is_active &= ~workers.is_cold
     goes_on = (workers.scored > 0) & (workers.allowance == np.inf)
     is_instant = np.maximum(lengths_s, workers.last_s) * _per_shard(state, slice(None)) < INSTANT_S
     is_named = is_instant & state.accounts.is_hasty.take(workers.account)
-    if len(others) > 1:
+    circles = state.eligibility.circles.take(workers.kind)
+    for circle in distinct(circles[is_active]):
+        if len(others := where(is_active & (circles == circle))) < 2:
+            continue
         least_s = (
             3 * INSTANT_S / jobs.per_shard[workers.last_job[others]]
         )  # so that their shards are not brief
@@ -155,7 +182,8 @@ def name_unvouched(state: State, are_due: Array) -> None:
         slower_s = np.sort(lengths_s[others] * (has_slowed & (lengths_s[others] > least_s)))
         own_s = lengths_s + NOISE_S / _per_shard(state, slice(None))
         is_disputed = slower_s[-int(np.ceil(DISPUTED * len(others)))] > TOO_FAST * own_s
-        is_named |= is_disputed & (is_instant | (len(others) < MIN_WORKERS))
+        is_pair = len(others) < MIN_WORKERS and not np.ptp(workers.affinity[others])
+        is_named |= is_disputed & (is_instant | is_pair) & (circles == circle)
     named = where(is_named & goes_on | workers.has_passed)
     for job in where(are_due & (jobs.stage == ACTIVE) & ~jobs.is_over & bool(len(named))).tolist():
         own = named[workers.has_scored[named, job % JOB_MARKS]]

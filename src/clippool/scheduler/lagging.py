@@ -6,8 +6,9 @@ slow worker, but only early in its run, when the replay is short.
 
 import numpy as np
 
+from clippool.scheduler import placing
 from clippool.scheduler import runs as shard_runs
-from clippool.scheduler.columns import ranks, totals, where
+from clippool.scheduler.columns import ranks, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.lengths import Running, start_of
 from clippool.scheduler.state import State
@@ -20,9 +21,8 @@ SHUNNED_S = 1.0
 
 def review(state: State, running: Running, now: float) -> None:
     draws, jobs, runs, workers = state.draws, state.jobs, state.runs, state.workers
-    run, matrix = draws.run.take(running.rows), state.eligibility.matrix
-    idle = totals(workers.kind, (workers.slots - workers.busy).clip(0) * are_sound(state), len(matrix))
-    idle = (idle @ matrix).take(jobs.audience) * (jobs.may_hedge & (jobs.undealt == jobs.kept_back))
+    run, idle = draws.run.take(running.rows), (workers.slots - workers.busy).clip(0) * are_sound(state)
+    idle = placing.count_holding(state, idle) * (jobs.may_hedge & (jobs.undealt == jobs.kept_back))
     at = where((state.reserved.size.take(run) > 0) & (idle.take(runs.job.take(run)) > 0))
     if not len(at := at.take(np.unique(run.take(at), return_index=True)[1])):
         return

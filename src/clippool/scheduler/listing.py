@@ -7,7 +7,7 @@ import numpy as np
 from clippool.coding.placement import spread
 from clippool.model.fleet import Standing, WorkerStatus
 from clippool.model.scopes import team_in
-from clippool.scheduler import backups, copies, limits, slow, versions
+from clippool.scheduler import backups, copies, limits, placing, slow, versions
 from clippool.scheduler.checks import are_suspects
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.dealing import are_present
@@ -117,7 +117,8 @@ def waiting_for(state: State, job: int, now: float) -> str | None:
         return "a cross-check of its workers, since some may score wrongly: see `clippool workers`"
     if jobs.stage[job] != ACTIVE or not jobs.left[job]:
         return None
-    if awaited := versions.awaited(state, job, _are_live(state, now)):
+    are_live = _are_live(state, now)
+    if awaited := versions.awaited(state, job, are_live) or placing.awaited(state, job, are_live):
         return awaited
     if jobs.is_out[job]:
         return "a rollout that succeeds: the latest ones have all failed, so it runs only trials"

@@ -20,7 +20,7 @@ from clippool.model.fleet import Evidence
 from clippool.model.rollouts import Layout
 from clippool.model.scopes import may_testify
 from clippool.model.spec import Spec
-from clippool.scheduler import limits, loading, ranks, scores, trials
+from clippool.scheduler import limits, loading, placing, ranks, scores, trials
 from clippool.scheduler.columns import NO_ROWS, Array, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.state import State
@@ -76,7 +76,16 @@ class Replays:
         may_serve = np.array([may_testify(one.team, self.scope) for one in eligibility.traits])
         may_serve &= eligibility.matrix[:, state.jobs.audience[job]]
         flags = are_sound(state) & may_serve.take(workers.kind) & (workers.allowance == np.inf)
+        flags &= self._may_replay(state, job)
         return where(flags & (workers.account != workers.account[worker]))
+
+    def _may_replay(self, state: State, job: int) -> Array:
+        """By worker: whether it meets the needs of the exhibit's group, and need leave no work for it."""
+        group = self.spec.group_index()[self.exhibit.shards[0]]
+        flags: Array = placing.meet_needs(state, slice(None), job, group) & placing.may_try(
+            state, slice(None), job
+        )
+        return flags
 
     def begin(self, state: State, worker: int, like: int, now: float) -> bool:
         """A batch, unless it lacks workers. It takes the terms of the job `like`, if that is not 0."""
@@ -86,6 +95,7 @@ class Replays:
             jobs.terms[job], jobs.is_tied[job], jobs.has_scores[job] = jobs.terms[like], True, True
             state.eligibility.add_job(job)
         is_invited = state.eligibility.invited(job)[state.workers.kind[worker]]
+        is_invited &= self._may_replay(state, job)[worker]
         if not is_invited or len(controls := self.controls(state, job, worker)) < CONTROLS:
             self.end(state)
             return False

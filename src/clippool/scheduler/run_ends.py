@@ -3,7 +3,7 @@
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import ending, hangs, lengths, retries
+from clippool.scheduler import ending, hangs, lengths, loads, retries
 from clippool.scheduler.columns import Array, are_first, where
 from clippool.scheduler.silence import DIED
 from clippool.scheduler.state import State
@@ -72,6 +72,7 @@ def review(state: State, now: float) -> None:
     is_running = np.bincount(draws.run[rows], is_timed, runs.capacity) > 0
     is_running[0] = False
     rows = rows[~is_timed & (draws.owed[rows] == 0) & ~is_running[draws.run[rows]]]
+    rows = rows[~loads.are_awaited(state, rows, now)]
     if not len(rows := rows[_waits_s(state, rows, now) > hangs.MIN_LIMIT_S]):
         return
     rows = rows[np.lexsort((draws.rollout[rows], draws.run[rows]))]

@@ -14,6 +14,7 @@ which come less often as the fleet grows.
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
 | Taking up a job, and taking over its draws | `loading`, `matching` |
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
+| Where a rollout belongs | `placing`, `piles`, `affinity`, `loads`, `preemption` |
 | How many run at once, and how often workers are heard | `pace`, `resting`, `limits`, `spending` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
 | Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
@@ -30,6 +31,7 @@ from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.model.fleet import Verdict, WorkerStatus
 from clippool.model.views import RunningRollout
 from clippool.scheduler import (
+    affinity,
     answering,
     backups,
     endgame,
@@ -45,6 +47,7 @@ from clippool.scheduler import (
     loading,
     matching,
     outlook,
+    preemption,
     resting,
     retries,
     run_ends,
@@ -78,7 +81,7 @@ class Scheduler:
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
         self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
-        self._finish_at = math.inf
+        self._finish_at, self._plan_at = math.inf, now
         self._may_answer = self._may_tidy = False
         self.judge = Judge(self._state, now)
 
@@ -184,10 +187,14 @@ class Scheduler:
 
     def _sweep(self, now: float) -> None:
         state, dealer = self._state, self._dealer
+        if state.has_affinities and now >= self._plan_at:
+            self._plan_at = affinity.plan(state, dealer.supply, now)
         waiting = endgame.waiting_grants(state)
         spending.wind_up(state, waiting)
         dealer.pass_waiting(waiting, now)
         endgame.recall(state, waiting, dealer.supply, now)
+        if state.has_preempting_jobs:
+            preemption.review(state, dealer, waiting, now)
         self._swept_at, self._sweep_at = now, now + max(MIN_SWEEP_S, SWEEP_S_PER_DRAW * state.draws.count)
 
     def _review(self, now: float) -> None:

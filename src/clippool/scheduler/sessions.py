@@ -9,6 +9,7 @@ import numpy as np
 from clippool.model.draws import Runner
 from clippool.model.index import rows_for
 from clippool.model.spec import JOB_ID, key_of
+from clippool.scheduler import loads
 from clippool.scheduler.columns import Array, distinct, grouped, ranks, sizes_of, where
 from clippool.scheduler.frames import Frames
 from clippool.scheduler.state import State
@@ -49,6 +50,7 @@ def greet(state: State, links: Array, frames: Frames, hellos: Mapping[int, Hello
         workers.account[worker] = state.accounts.row((info.name, info.team))
         state.accounts.used_at[workers.account[worker]] = now
         state.eligibility.add_worker(worker)
+        loads.greet(state, worker, hellos[at], now)
     if greeted:
         rows = np.fromiter(greeted, np.intp, len(greeted))
         workers.frames[rows] = workers.answers[rows] = workers.fate[rows] = 0

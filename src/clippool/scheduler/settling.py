@@ -3,7 +3,7 @@
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import ending, lengths, retries, run_ends, scores, slow, trials
+from clippool.scheduler import ending, lengths, loads, retries, run_ends, scores, slow, trials
 from clippool.scheduler.columns import Array
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import ENDED, OPEN, TRIAL
@@ -23,6 +23,8 @@ def settle(state: State, now: float) -> None:
         return
     if len(unfit := scores.fail_unfit(state, rows[draws.told[rows] == SCORED])):
         run_ends.charge_along(state, unfit)
+    if state.has_affinities:
+        loads.note_ends(state, rows, now)
     if (is_trial := draws.phase[rows] == TRIAL).any():
         trials.judge(state, rows[is_trial], now)
         rows = rows[~is_trial]
@@ -41,7 +43,10 @@ def _count(state: State, rows: Array, now: float) -> None:
     is_sound &= state.workers.allowance.take(worker) == np.inf
     state.workers.last_job[worker] = jobs = draws.job.take(rows)
     state.jobs.scored_at[jobs] = now
-    is_sound &= (is_timed := ~draws.is_along.take(rows))
+    is_timed = ~draws.is_along.take(rows)
+    if state.has_affinities:
+        is_timed &= ~loads.have_loaded(state, rows)
+    is_sound &= is_timed
     slow.note_ended(state, lengths.Running.at(state, rows[is_timed]), is_finished=True)
     lengths.tally(state, groups[is_sound], seconds[is_sound])
     retries.note_success(state, rows, now)

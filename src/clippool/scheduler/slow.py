@@ -18,7 +18,7 @@ import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_SHARDS
-from clippool.scheduler import ending, runs
+from clippool.scheduler import ending, placing, runs
 from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.dealing import FAR_SLOWER, are_present, sound_workers
 from clippool.scheduler.lengths import Running, bins_of
@@ -155,7 +155,8 @@ def _are_outrun(state: State, own: Array) -> Array:
         workers.exposure_s.take(own),
         np.arange(len(own)) == top,
     )
-    is_beside = workers.last_job.take(own) > 0
+    circles = placing.circles(state).take(own)
+    is_beside = (workers.last_job.take(own) > 0) & (circles == circles[top])
     if 2 * exposure_s[top] < exposure_s.sum() or np.count_nonzero(is_beside & ~is_top) < MIN_WORKERS - 1:
         return np.zeros(len(own), bool)
     is_beside &= np.isin(workers.last_job[own], state.draws.job[state.seated(own[is_top])]) & ~is_top

@@ -29,6 +29,7 @@ from clippool.scheduler.tables import (
     LimitTable,
     Moments,
     Names,
+    Piles,
     Reserved,
     RunTable,
     Seats,
@@ -48,8 +49,12 @@ class State:
         self.groups, self.moments, self.shards = Groups(), Moments(), Shards()
         self.runs, self.reserved = RunTable(), Reserved()
         self.has_shard_workers = False  # or has ever had
+        self.has_split_jobs = self.has_affinities = self.has_preempting_jobs = False  # likewise
+        self.piles = Piles()
+        self.load_s = self.draw_s = 0.0  # the means of the latest loads, and of draws that followed them
+        self.loads = self.warm_draws = 0  # how many those are
         self.overdue = Overdue(self.groups)
-        self.by_job = self.decks, self.names, self.groups, self.moments, self.shards
+        self.by_job = self.decks, self.names, self.groups, self.moments, self.shards, self.piles
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, leader_id)
         self.strikes, self.accounts = Strikes(), Accounts()
@@ -229,6 +234,7 @@ class State:
             self.reserved.size[own] = 0
             self.runs.free(own)
         self.jobs.left[job] = self.jobs.undealt[job] = self.jobs.kept_back[job] = 0
+        self.jobs.is_split[job] = False
         self.jobs.packs[job] = self.jobs.looks[job] = None
         if self.jobs.is_seeded[job]:
             self.take_waivers(job)

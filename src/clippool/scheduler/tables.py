@@ -109,6 +109,10 @@ class JobTable(Table):
     is_tied = column(bool)  # to a version of its task's code. See `versions`
     has_scores = column(bool)
     allowed = column(object, frozenset())  # the further versions that its team has allowed
+    affinity = column(np.uint64)  # its key, or 0. See `placing`
+    late_loads = column(np.uint8)  # of that, which were given up
+    is_split = column(bool)
+    preempts = column(bool)
     owner = column(np.intp)
     priority = column(np.intp)
     accepted_ms = column(np.int64)
@@ -194,6 +198,19 @@ class WorkerTable(Table):
     busy = column(np.intp)  # its draws that are
 
     zone = column(np.uint64)  # its key
+
+    affinity = column(np.uint64)  # the key of that which it holds, or 0. See `affinity`
+    fed_at = column(np.float64, -math.inf)  # when that last had work for it
+    leaves_for = column(np.uint64)  # though it still has
+    is_switching = column(bool)
+    next_job = column(np.intp)  # for which it is
+    shuns_until = column(np.float64, -math.inf)  # its affinity, whose load was given up
+    loads_first = column(bool)  # these six are as in `loads`
+    is_cold = column(bool)
+    is_load_seen = column(bool)  # from its start
+    cold_at = column(np.float64, math.inf)  # when its load began
+    warm_at = column(np.float64, -math.inf)
+    loading_s = column(np.float64)  # the most of a draw that the load took
 
     link = column(np.uint64)
     is_linked = column(bool)  # its session goes on
@@ -335,6 +352,15 @@ class Decks(Arena):
     card = column(np.uint32)
 
 
+class Piles(Arena):
+    """By split job, and then by set of needs: the rest of its deck. See `piles`."""
+
+    needs = column(np.uint64)  # their key
+    items = column(object, None)
+    open = column(np.intp)  # so many of those may be dealt,
+    kept_back = column(np.intp)  # while this is the job's
+
+
 class Names(Arena):
     """By job, and then by shard."""
 
@@ -344,6 +370,7 @@ class Names(Arena):
 class Groups(Arena):
     """By job, and then by group: how long its draws take."""
 
+    needs = column(np.uint64)  # their key, or 0
     timeout_s = column(np.float32)  # as declared, or 0
     finished = column(np.float32, 0, BINS)
     hazard = column(np.float32, 0, BINS)  # cumulative, up to the start of each bin

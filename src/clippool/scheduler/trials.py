@@ -7,7 +7,7 @@ and a worker in each job that it fails.
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import ending, limits, retries, slow
+from clippool.scheduler import ending, limits, loads, placing, retries, slow
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.dealing import are_present, are_sound
 from clippool.scheduler.lengths import bins_of
@@ -57,15 +57,21 @@ def _begin(state: State, rows: Array, now: float) -> None:
     matrix = state.eligibility.matrix
     for job in where(has_room & jobs.is_out)[:MAX_TRIALS].tolist():
         if limits.room(state)[job] and len(
-            able := where(is_present & matrix[workers.kind, jobs.audience[job]])
+            able := where(
+                is_present
+                & matrix[workers.kind, jobs.audience[job]]
+                & placing.may_try(state, slice(None), job)
+            )
         ):
+            able = held if len(held := able[placing.are_held(state, able, job)]) else able
             idle = able[workers.busy[able] < workers.slots[able]]
             _grant(state, job, worker := state.random.choice(idle if len(idle) else able), now)
             is_due[worker] = False
     for worker in state.random.permutation(where(is_due))[:MAX_TRIALS].tolist():
         is_fit = has_room & (limits.room(state) > 0) & matrix[workers.kind[worker]][jobs.audience]
-        fit = where(is_fit & ~jobs.is_out)
+        fit = where(is_fit & ~jobs.is_out & placing.may_try(state, worker, slice(None)))
         if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
+            fit = held if len(held := fit[placing.are_held(state, worker, fit)]) else fit
             begun = fit[jobs.sound_rollout[fit] >= 0]  # these have lengths to go by, and are known to work
             _grant(state, state.random.choice(begun if len(begun) else fit), worker, now)
 
@@ -77,6 +83,10 @@ def _grant(state: State, job: int, worker: int, now: float) -> None:
         rollout = _unfailed_shard(state, job) * per_shard
     elif rollout < 0 or state.workers.slowness[worker] > 1:
         rollout = state.random.integers(state.jobs.size[job])
+    if state.jobs.is_split[job] and rollout // per_shard not in (
+        own := placing.shards_for(state, job, worker)
+    ):
+        rollout = state.random.choice(own) * per_shard
     rollout -= rollout % per_shard * state.workers.runs_shards[worker]  # it needs no replay
     grant(state, job, worker, np.array([rollout]), FIRST_TRIAL + int(state.random.integers(2**29)), now)
     state.journal.count_runs(np.array([job]))
@@ -100,10 +110,11 @@ def grant(state: State, job: int, worker: int, rollouts: Array, draw: int, now: 
     draws.session[rows], draws.is_hurried[rows], draws.urgency[rows] = state.workers.session[worker], True, 1
     state.occupy(rows, np.full(len(rows), worker))
     state.use_permits(rows)
+    loads.note_grants(state, rows, now)
 
 
 def _are_quick(state: State, rows: Array) -> Array:
-    halves_s = np.maximum(state.draws.age[rows] - slow.PAUSE_S, 0) / 2
+    halves_s = np.maximum(loads.own_ages_s(state, rows) - slow.PAUSE_S, 0) / 2
     flags: Array = slow.hazards(state, state.group_rows(rows), bins_of(halves_s)) <= QUICK_HAZARD
     return flags
 

@@ -223,7 +223,8 @@ def waiting_for(
         return "It is held: review it with `peek`, and then `redo` or `close` it."
     if spec.task and workers == 0 and counted < spec.shards:
         version = f" --task-version {spec.task_version}" if spec.task_version else ""
-        return f"No worker runs its task: start `clippool worker --task {spec.task}{version}`."
+        has = "".join(f" --has {need}" for need in sorted(frozenset().union(*spec.needs_by_group)))
+        return f"No worker runs its task: start `clippool worker --task {spec.task}{version}{has}`."
     if counted < spec.min_shards:
         lacking = spec.min_shards - counted
         return (

@@ -49,3 +49,4 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     zone_is_host: bool | None = None  # whether `zone` is the name of its own machine
     token_id: str = ""  # tells the token from others that have had its name
     has: Has = ()  # what a job may name in `needs`
+    loads_first: bool = False  # its function loads a job's affinity before any draw starts

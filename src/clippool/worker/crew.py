@@ -33,6 +33,7 @@ from clippool.worker.messages import (
     Started,
 )
 from clippool.worker.streaks import MIN_PROBES
+from clippool.worker.switching import Switching
 from clippool.worker.traces import output_of, overran, trace_of
 
 DOUBT_S = 5.0  # in place of SIGNAL_S, if a subprocess is seen to have been ended by another's signal
@@ -59,7 +60,7 @@ class Crew:
         self.first_load: Loaded | None = None
         self.signalled: list[tuple[int, float]] = []  # processes and times, for the machine to take
         self.spent: list[Spent] = []  # likewise
-        self.is_leaving = False
+        self.is_leaving, self.switching, self._concurrency = False, Switching(), concurrency
         self._crashes, self._has_crashed = Crashes(random), False
         self._stopping: dict[int, tuple[float, Draw]] = {}  # with the time by which each must have ended
         self._kills: list[Process] = []
@@ -69,11 +70,19 @@ class Crew:
         stops = (at for at, _ in self._stopping.values())
         return min(itertools.chain(stops, (lane.wake_at for lane in self._lanes)))
 
+    @property
+    def slots(self) -> int:
+        """Those of a process that is replaced for a new affinity count, since its grants wait for it."""
+        slots = sum(one.slots if one.is_open else len(one.running) for one in self.processes.values())
+        return slots + self._concurrency * sum(lane.is_switching for lane in self._lanes)
+
     def poll(self, now: float) -> list[Spawn | Tell | Kill]:
         for draw in [draw for at, draw in self._stopping.values() if at <= now]:
             self._give_up(draw, now)
         out: list[Spawn | Tell | Kill] = [Kill(process.id) for process in self._kills]
         self._kills.clear()
+        is_used = self.switching.is_used
+        waiting = self.switching.waiting(self.unplaced.values(), self.processes.values()) if is_used else []
         for lane in self._lanes:
             for process in lane.tend(now, not self.is_leaving):
                 self.processes[process.id] = process
@@ -83,15 +92,17 @@ class Crew:
             if process.streak.suspects:
                 self._await_probes(process, now)
         if open := [process for process in self.processes.values() if process.is_open]:
-            if self.unplaced:
-                self._deal(open, now)
+            if len(self.unplaced) > len(waiting):
+                self._deal(open, waiting, now)
             if len(open) > 1:
                 _balance(open)
         out += [Tell(one.id, orders) for one in self.processes.values() if (orders := one.take_orders())]
         return out
 
-    def _deal(self, open: list[Process], now: float) -> None:
-        draws, self.unplaced = list(self.unplaced.values()), {}
+    def _deal(self, open: list[Process], waiting: list[Draw], now: float) -> None:
+        """All the unplaced draws but these, which are the last."""
+        draws = list(self.unplaced.values())[: len(self.unplaced) - len(waiting)]
+        self.unplaced = {draw.grant.id: draw for draw in waiting}
         if self._has_crashed:
             draws = [draw for draw in draws if not self._keep_apart(draw, open, now)]
         if len(open) == 1:

@@ -99,12 +99,14 @@ class Lane:
         self._concurrency, self._ids, self._harmless = concurrency, ids, harmless
         self.spoilt_by = ""  # the signature of the error for which its process is replaced
         self.processes: list[Process] = []  # only the last may be open
+        self.is_switching = False  # to a new process, for another affinity
         self.wake_at = -math.inf
         self._spawn_at = self._retire_at = -math.inf
         self._reload_s = self._replace_s = FIRST_WAIT_S
 
     def note_load(self, error: str, now: float) -> None:
         """A task that loaded once and fails to load again costs only these slots, until it loads."""
+        self.is_switching = False
         if error:
             log.warning("%s; trying again in %.0f s", error, self._reload_s)
             self._spawn_at = now + self._reload_s

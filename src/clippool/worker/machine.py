@@ -116,9 +116,12 @@ class WorkerMachine:
             self.signalled(at, now, process)
         if not self._has_loaded and (loaded := self._crew.first_load):
             self._has_loaded = True
+            self._crew.switching.in_place = {task for task, is_so in loaded.loaders.items() if is_so}
             for task, uplink in self._uplinks.items():
                 form = loaded.forms.get(task, "rollout")
-                uplink.info = replace(uplink.info, form=form, code=loaded.codes[task])
+                uplink.info = replace(
+                    uplink.info, form=form, code=loaded.codes[task], loads_first=task in loaded.loaders
+                )
                 if form != "rollout":
                     self._crew.habits[task] = Habit(runs_together=form == "list")
         for task, habit in self._crew.habits.items():
@@ -209,6 +212,8 @@ class WorkerMachine:
                 name = names[named : (named := named + name_bytes)].decode() if name_bytes else None
                 grant = Grant(next(self._ids), job, rollout, number, timeout_s, urgency, name)
                 seats[seat] = draw = Draw(grant, brief, task, uplink.session, seat)
+                if brief.affinity:
+                    uplink.affinity, crew.switching.is_used = brief.affinity, True
                 crew.take(draw, now)
                 if crew.is_leaving:
                     crew.recall(draw, now)
@@ -236,8 +241,7 @@ class WorkerMachine:
     def _slots_of(self, uplinks: list[Uplink]) -> list[int]:
         """A task may have the slots that the others leave, and at least a fair share among busy ones."""
         processes = self._crew.processes.values()
-        slots = sum(one.slots if one.is_open else len(one.running) for one in processes)
-        slots *= not self._crew.is_leaving
+        slots = self._crew.slots * (not self._crew.is_leaving)
         if len(self._uplinks) == 1:
             return [slots] * len(uplinks)
         running = Counter(draw.task for one in processes for draw in one.running.values())

@@ -49,6 +49,7 @@ class Loaded(Struct, tag=True, array_like=True, gc=False):
     error: str = ""
     sources: dict[str, bytes] = {}  # of the team's own modules, by path
     forms: dict[str, Form] = {}  # of the tasks that are shard functions
+    loaders: dict[str, bool] = {}  # of those that have a `Loader`: whether it is in place
 
 
 class Started(Struct, tag=True, array_like=True, gc=False):

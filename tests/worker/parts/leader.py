@@ -23,6 +23,7 @@ from clippool.wire.fleet import (
     Happened,
     Hello,
     Leaving,
+    Readings,
 )
 
 
@@ -94,7 +95,9 @@ class Leader:
         )
         scores_at = FRAME.size + events * EVENT.size
         text_at = scores_at + 8 * scores
-        assert len(frame) == text_at + text + hello
+        if readings := frame[text_at + text : len(frame) - hello]:
+            msgspec.msgpack.decode(readings, type=Readings)
+        assert len(frame) == text_at + text + len(readings) + hello
         assert bool(hello) == (leader != 0 and number == 0)
         if leader == self.id and hello and session > self.session:
             self._begin(session, msgspec.msgpack.decode(frame[-hello:], type=Hello))

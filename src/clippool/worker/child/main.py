@@ -20,6 +20,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from clippool.model.preparing import loader_of
 from clippool.model.shard import is_rollout_function
 from clippool.worker.board import LEAVER, board_in
 from clippool.worker.child.calls import THREAD_NAME, Calls
@@ -155,7 +156,8 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     )
     codes = {task: fingerprint for task, (_, fingerprint) in loaded.items()}
     forms = {task: form_of(one) for task, one in functions.items() if not is_rollout_function(one)}
-    journal.tell(Loaded(codes, "", code.sources, forms))
+    loaders = {task: loader.is_in_place for task, one in functions.items() if (loader := loader_of(one))}
+    journal.tell(Loaded(codes, "", code.sources, forms, loaders))
     listener.slots.ways.serve()
 
 

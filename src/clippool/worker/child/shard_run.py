@@ -20,7 +20,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from clippool.model.errors import Invalid, NotReady
-from clippool.model.preparing import PREPARING_RETRY_S, Preparing, Tenure, setting_up
+from clippool.model.preparing import PREPARING_RETRY_S, Preparing, setting_up
 from clippool.model.scores import check_not_a_frame
 from clippool.model.shard import InOrder, Shard
 from clippool.model.summaries import Scores
@@ -34,7 +34,6 @@ from clippool.worker.seeds import MAX_ROLLOUTS, NotedSeeds, rollout_seeds
 
 ATTEMPTS_PER_ROLLOUT = 1000  # each rollout numbers its own draws, and any of them may begin a call
 
-_tenure = Tenure()
 _load_errors: dict[str, Exception] = {}  # by job
 
 
@@ -106,20 +105,16 @@ class ShardRun(Run):
             raise error
         if function.is_ready(params):
             return
-        if not _tenure.is_in_use(began := monotonic()):
-            self._tell(Step.LOADING, math.inf)
-            self.journal.ring()
-            try:
-                function.prepare(params)
-                _tenure.note_load(began, monotonic())
-            except Exception as error:
-                traceback.clear_frames(error.__traceback__)  # they may hold most of a model
-                _load_errors[self.job.brief.id] = error
+        self._tell(Step.LOADING, math.inf)
+        self.journal.ring()
+        try:
+            function.prepare(params)
+        except Exception as error:
+            traceback.clear_frames(error.__traceback__)  # they may hold most of a model
+            _load_errors[self.job.brief.id] = error
         raise NotReady(PREPARING_RETRY_S)
 
     def release(self) -> None:
-        if self._position:
-            _tenure.note_use(monotonic())
         self._resume = None
         super().release()
 

@@ -1,0 +1,255 @@
+"""Chooses the affinity that each worker holds. It is dealt only the jobs that have that one, or none.
+
+A *claim* is the jobs of one affinity. A worker *serves* its claim while that has work for it. One that does
+not is *free*, and takes the claim that comes first by the rules of `shares`, among those that are *worth* a
+load: a claim that nobody serves, or one whose queue will outlast the load. So a sweep loads each checkpoint
+once, and shares only its last ones.
+
+A worker leaves a claim that it serves only for one that is worth a load, and that
+
+- has a higher priority, and the same owner;
+- has an owner who holds fewer slots, even after the move;
+- has nobody, and no lower priority, while its own claim has others;
+- or has an owner who holds nothing. Then they take turns.
+
+In the last two cases it first stays for `TENURE` loads. Two models may not fit in its memory, so a worker is
+*switching*, and is dealt nothing, until its draws have ended.
+"""
+
+import numpy as np
+
+from clippool.scheduler import loads, piles, placing
+from clippool.scheduler.columns import Array, are_first, distinct, totals, where
+from clippool.scheduler.dealing import MISSED_S, are_present, sound_workers
+from clippool.scheduler.shares import SMALLER
+from clippool.scheduler.state import State
+from clippool.scheduler.tables import ACTIVE, OPEN
+from clippool.wire.fleet import Do
+
+TENURE, MIN_TURN_S = 10, 30.0
+GRACE_S = 3.0  # an idle worker waits for a claim that is held up for so long, and for a load's time
+MAX_MOVES = 256  # of each sort, in one plan
+PAUSE_S_PER_MOVE = 1e-3
+LATE_LOADS, MIN_LATE_S, FIRST_LATE_S = 10, 60.0, 1800.0  # a load is given up after so many usual ones
+LATER, SHUNNED_S = 4, 5.0  # the next load of its claim is given so many times as long
+
+
+class _View:
+    """The claims as workers of one kind see them. The last place of each array is for no claim."""
+
+    def __init__(self, plan: "_Plan", workers: Array, waiting: Array, supply: Array) -> None:
+        jobs, own, size = plan.state.jobs, plan.jobs, len(plan.keys) + 1
+        self.workers, self.waiting = workers, totals(plan.claim, waiting.take(own), size)
+        self.is_ready = totals(plan.claim, supply.take(own), size) > 0
+        at = where(waiting.take(own))
+        at, self.head = at.compress(are_first(plan.claim.take(at))), np.zeros(size, np.intp)
+        self.head[plan.claim.take(at)] = own.take(at)
+        self.owner, self.priority = jobs.owner.take(self.head), jobs.priority.take(self.head)
+        self.accepted_ms, self.copies = jobs.accepted_ms.take(self.head), jobs.copies.take(self.head)
+        most = totals(plan.claim, np.minimum(jobs.busy + waiting, jobs.max_running).take(own), size)
+        self.wanted = most  # slots
+        self.left = self.waiting + totals(plan.claim, jobs.busy.take(own), size)
+
+
+class _Plan:
+    def __init__(self, state: State, own: Array, supply: Array, now: float) -> None:
+        self.state, self._now, jobs, workers = state, now, state.jobs, state.workers
+        self.jobs = own = own.take(
+            np.lexsort((jobs.accepted_ms[own], -jobs.priority[own], jobs.affinity[own]))
+        )
+        is_first = are_first(jobs.affinity.take(own))
+        self.keys, self.claim = jobs.affinity.take(own).compress(is_first), is_first.cumsum() - 1
+        size, self._held = len(self.keys) + 1, placing.places_in(self.keys, workers.affinity)
+        self._sizes = totals(self.claim, jobs.size.take(own), size)
+        self._views, self._serves = self._look(supply), np.zeros(workers.capacity, bool)
+        owners, is_plain = len(state.eligibility.owners) + 1, (jobs.affinity == 0) & (jobs.stage == ACTIVE)
+        self._holds = totals(jobs.owner, jobs.busy * is_plain, owners)
+        for view in self._views:
+            self._find_servers(view)
+        counts = self._serves & (workers.allowance == np.inf)  # a hasty worker must have others beside it
+        counts[list(state.strikes.unfit)] = False
+        self._counts = counts
+        self._servers, self._slots = (
+            totals(self._held, one, size) for one in (counts, counts * workers.slots)
+        )
+        loading_s = (state.load_s - (now - workers.cold_at).clip(0)).clip(0) * workers.is_cold
+        self._loading_s = np.full(size, state.load_s)  # until the first of its servers is warm
+        np.minimum.at(self._loading_s, self._held[counts], loading_s[counts])
+        self.moves = 0
+
+    def _look(self, supply: Array) -> list[_View]:
+        """A slow worker takes only what no sound one may."""
+        state, draws, jobs, workers = self.state, self.state.draws, self.state.jobs, self.state.workers
+        queued, views = draws.queued.peek(), []
+        able, reruns = (
+            where(are_present(state) & ~workers.is_failing),
+            np.bincount(draws.job[queued], minlength=jobs.capacity),
+        )
+        reruns += jobs.kept_back > 0
+        sorts = 2 * workers.kind.take(able) + (workers.slowness.take(able) > 1)
+        for sort in distinct(sorts).tolist():
+            own = able.compress(sorts == sort)
+            cards = jobs.shard_cards ** workers.runs_shards.item(own[0])
+            waiting = np.maximum(reruns - (jobs.kept_back - jobs.undealt) // cards, supply)
+            if state.has_split_jobs:
+                waiting = np.minimum(waiting, piles.waiting(state, own[0], queued, self._now))
+            waiting *= state.eligibility.matrix[sort // 2].take(jobs.audience)
+            waiting *= sound_workers(state) == 0 if sort % 2 else True
+            views.append(_View(self, own, waiting, np.minimum(supply, waiting)))
+        return sorted(views, key=lambda view: np.count_nonzero(view.waiting))
+
+    def _find_servers(self, view: _View) -> None:
+        state, workers, own, now = self.state, self.state.workers, view.workers, self._now
+        held = self._held.take(own)
+        has_work = view.waiting.take(held) > 0
+        workers.fed_at[own.compress(has_work & ((workers.busy.take(own) > 0) | view.is_ready.take(held)))] = (
+            now
+        )
+        has_work &= (now < workers.fed_at.take(own) + state.load_s + GRACE_S) & (
+            workers.shuns_until[own] < now
+        )
+        self._serves[own] = has_work & (workers.leaves_for.take(own) == 0)
+        for worker, jobs in state.strikes.unfit.items():
+            if worker in own and view.head[self._held[worker]] in jobs:
+                self._serves[worker] = False
+        np.add.at(self._holds, view.owner.take(held), workers.slots.take(own) * self._serves.take(own))
+
+    def _are_worth(self, view: _View, idle_s: float = 0) -> Array:
+        """By claim. A guess may be wrong, so one that has been idle for a load's time joins any queue."""
+        state, slots = self.state, self._slots
+        lasts_s = self._loading_s + state.draw_s * (view.left - slots) / np.maximum(slots, 1)
+        is_queued = (view.wanted > slots) & (lasts_s + idle_s >= state.load_s)
+        flags: Array = view.is_ready & ((self._servers < view.copies) | is_queued)
+        return flags
+
+    def _first(self, view: _View, own: Array) -> int:
+        """Of these claims."""
+        holds = self._holds.take(view.owner.take(own))
+        own = own.compress(holds == holds.min())
+        own = own.compress(view.owner.take(own) == view.owner[own[view.accepted_ms.take(own).argmin()]])
+        own = own.compress(view.priority.take(own) == view.priority.take(own).max())
+        if not len(unserved := own.compress(self._servers.take(own) < view.copies.take(own))):
+            return int(own[(view.left.take(own) / self._slots.take(own)).argmax()])
+        oldest = unserved[view.accepted_ms.take(unserved).argmin()]
+        smallest = unserved[self._sizes.take(unserved).argmin()]
+        return int(smallest if SMALLER * self._sizes[smallest] <= self._sizes[oldest] else oldest)
+
+    def place(self) -> None:
+        """Idle workers choose first, so that no claim waits for another's draws to end."""
+        workers = self.state.workers
+        for is_idle in True, False:
+            for view in self._views:
+                own = view.workers.compress(~self._serves.take(view.workers))
+                self._place_free(view, own.compress((workers.busy.take(own) == 0) == is_idle))
+        for view in self._views:
+            self._move_servers(view)
+
+    def _place_free(self, view: _View, own: Array) -> None:
+        state, workers, now = self.state, self.state.workers, self._now
+        if now < state.began_at + MISSED_S:  # the workers and jobs of an earlier leader may be on their way
+            own = own.compress(workers.affinity.take(own) == 0)
+        idle_s = (now - np.maximum(workers.fed_at, workers.joined_at).take(own)) * (
+            workers.busy.take(own) == 0
+        )
+        order = np.lexsort((-idle_s, workers.busy.take(own), workers.leaves_for.take(own) == 0))[:MAX_MOVES]
+        for worker, waited_s in zip(own[order].tolist(), idle_s[order].tolist(), strict=True):
+            is_worth, held = self._are_worth(view, waited_s), self._held.item(worker)
+            if bound := workers.leaves_for[worker]:
+                if is_worth[claim := placing.places_in(self.keys, bound).item()]:
+                    self._send(view, worker, claim)
+                else:
+                    workers.leaves_for[worker] = 0
+                continue
+            if not is_worth.any():
+                return
+            is_worth[held] &= workers.shuns_until[worker] < now
+            if unfit := state.strikes.unfit.get(worker):
+                is_worth &= ~np.isin(view.head, list(unfit))
+            if is_worth.any():
+                self._send(view, worker, self._first(view, where(is_worth)))
+
+    def _move_servers(self, view: _View) -> None:
+        if self._now < self.state.began_at + MISSED_S:
+            return
+        is_open = np.ones(len(self._holds), bool)  # by owner
+        for _ in range(MAX_MOVES):
+            if not len(own := where(self._are_worth(view) & is_open.take(view.owner))):
+                return
+            if not (worker := self._donor(view, claim := self._first(view, own))):
+                is_open[view.owner[claim]] = False
+                continue
+            held, slots = self._held[worker], self.state.workers.slots[worker]
+            self._serves[worker], self.state.workers.leaves_for[worker] = False, self.keys[claim]
+            self._holds[view.owner[held]] -= slots
+            self._slots[held] -= slots
+            self._servers[held] -= 1
+            self._send(view, worker, claim)
+
+    def _donor(self, view: _View, claim: int) -> int:
+        """The server that should leave for that claim, or 0."""
+        state, workers = self.state, self.state.workers
+        own = view.workers.compress(
+            self._serves.take(view.workers) & (self._held.take(view.workers) != claim)
+        )
+        own = own.compress(self._counts.take(own))
+        held, slots, holds = self._held.take(own), workers.slots.take(own), self._holds[view.owner[claim]]
+        is_same, lead = view.owner.take(held) == view.owner[claim], view.priority[claim] - view.priority[held]
+        stayed_s = np.where(workers.is_cold.take(own), 0, self._now - workers.warm_at.take(own))
+        is_spare = (self._servers.take(held) > view.copies.take(held)) & (stayed_s > TENURE * state.load_s)
+        is_spare &= (lead == 0) & (self._servers[claim] == 0)
+        is_unfair = self._holds.take(view.owner.take(held)) - slots >= holds + slots
+        is_unfair |= (holds == 0) & (stayed_s > max(TENURE * (state.load_s + state.draw_s), MIN_TURN_S))
+        if not len(at := where(np.where(is_same, (lead > 0) | is_spare, is_unfair))):
+            return 0
+        return int(own[at[np.lexsort((workers.busy[own[at]], -self._servers[held[at]], -lead[at]))[0]]])
+
+    def _send(self, view: _View, worker: int, claim: int) -> None:
+        workers, key = self.state.workers, self.keys[claim]
+        if workers.affinity[worker] == key:
+            workers.fed_at[worker], workers.leaves_for[worker] = self._now, 0
+        elif workers.affinity[worker] and workers.busy[worker]:
+            workers.is_switching[worker], workers.next_job[worker] = True, view.head[claim]
+        else:
+            loads.give(self.state, worker, key, self._now)
+        self._holds[view.owner[claim]] += workers.slots[worker]
+        self._slots[claim] += workers.slots[worker]
+        self._servers[claim] += 1
+        self.moves += 1
+
+
+def plan(state: State, supply: Array, now: float) -> float:
+    """`supply` is the dealer's. Returns when to call it next."""
+    jobs, workers = state.jobs, state.workers
+    loads.note_starts(state, now)
+    _give_up_late_loads(state, now)
+    workers.is_switching[:] = workers.shuns_until > now
+    workers.next_job[:] = 0
+    if not len(own := where((jobs.affinity > 0) & (jobs.left > 0))):
+        workers.leaves_for[:] = 0
+        return now
+    (made := _Plan(state, own, supply, now)).place()
+    return now + PAUSE_S_PER_MOVE * made.moves
+
+
+def _give_up_late_loads(state: State, now: float) -> None:
+    """Nothing tells a hung load from a slow one. Its worker may try again if it has nothing else to do."""
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    late_s = max(LATE_LOADS * state.load_s, MIN_LATE_S) if state.loads else FIRST_LATE_S
+    is_late = workers.is_cold & workers.loads_first & (now > workers.cold_at + MIN_LATE_S)
+    if not is_late.any():
+        return
+    rows = state.seated(where(is_late))
+    rows = rows[(draws.phase[rows] == OPEN) & placing.are_held(state, draws.worker[rows], draws.job[rows])]
+    rows = rows[jobs.affinity[draws.job[rows]] > 0]
+    job, worker = draws.job[rows], draws.worker[rows]
+    most_s = np.minimum(late_s, loads.PATIENCE * jobs.deadline_s[job]) * float(LATER) ** jobs.late_loads[job]
+    late = distinct(worker[now > workers.cold_at[worker] + most_s])
+    workers.shuns_until[late], workers.cold_at[late], workers.is_load_seen[late] = (
+        now + SHUNNED_S,
+        np.inf,
+        False,
+    )
+    jobs.late_loads[np.isin(jobs.affinity, workers.affinity[late])] += 1
+    rows = rows[np.isin(worker, late) & (draws.told[rows] == 0) & ~draws.is_follower[rows]]
+    draws.is_recalled[rows] = True
+    draws.owe(rows, Do.RECALL)
