@@ -10,7 +10,7 @@ from clippool.model.spans import spans
 
 Array = NDArray[Any]
 NO_ROWS: Array = np.zeros(0, np.intp)
-FIRST_ROWS = 4
+FIRST_ROWS = 2
 PACKED_FROM = 1000  # keys
 SPARSE = 8  # an arena is packed once it uses under one row in so many
 
@@ -22,9 +22,11 @@ def column(dtype: DTypeLike, blank: object = 0, width: int = 0) -> Array:
 
 class _Columns:
     _blanks: dict[str, Array]
+    _empty: dict[str, Array]
 
     def __init_subclass__(cls) -> None:
         cls._blanks = {name: one for name, one in vars(cls).items() if isinstance(one, np.ndarray)}
+        cls._empty = {name: one[:0] for name, one in cls._blanks.items()}
 
     def __init__(self) -> None:
         self.capacity = 0
@@ -80,7 +82,7 @@ class Arena(_Columns):
         self.first: Array = np.zeros(FIRST_ROWS, np.intp)
         self.size: Array = np.zeros(FIRST_ROWS, np.intp)
         self._top = 0
-        self._rebuild(0, [])
+        vars(self).update(self._empty)  # which all share, since an idle task's scheduler must be small
 
     def fit(self, owners: int) -> None:
         """Call it when the owners' table changes its capacity."""
