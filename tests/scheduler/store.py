@@ -9,6 +9,7 @@ import numpy as np
 
 from clippool.model.changes import Loaded
 from clippool.model.draws import DRAW, Draws, Stage
+from clippool.model.lengths import lengths_of
 from clippool.model.rollouts import Layout
 from clippool.protocol.job.notes import Notes
 
@@ -93,6 +94,7 @@ class Job:
             note=self.notes.total([]),
             elapsed_s=max(now - self.accepted_at, 0),
             allowed=self.allowed,
+            lengths=lengths_of(self.draws(firsts).array),
         )
 
 

@@ -12,7 +12,7 @@ from tests.scheduler.fleet import Run
 from tests.scheduler.world import World
 
 
-@pytest.mark.parametrize("is_read_again", [False, True])
+@pytest.mark.parametrize("is_read_again", [False, True, "by a new leader"])
 @pytest.mark.parametrize("seed", range(2))
 def test_a_job_closes_as_its_last_draw_becomes_overdue(seed, is_read_again):
     chance = random.Random(seed)
@@ -22,7 +22,7 @@ def test_a_job_closes_as_its_last_draw_becomes_overdue(seed, is_read_again):
     job = world.submit(1050, 1)
     if is_read_again:  # as after a redo
         world.run(25)
-        world.load(job)
+        world.load(job) if is_read_again is True else world.new_leader()
     world.finish()
     began_at = next(one.began_at for one in world.starts_of(job) if one.rollout == 1049)
     overdue_s = 2 * np.quantile([run.seconds for run in runs], 0.99, method="higher")
@@ -41,8 +41,8 @@ def test_few_lengths_are_kept_and_they_follow_their_group_when_its_row_moves():
         state.groups.p99_s[row] = lengths.start_of(lengths.bins_of(np.array([p99_s])) + 1)
         assert state.overdue.age_s(row) == pytest.approx(2 * p99_s, rel=1e-6)
         state.groups.reserve(1, 1 + turn % 7)
-        state.overdue.prune(np.zeros(4, bool))
+        state.overdue.prune()
     assert state.overdue.count < 0.1 * sum(map(len, every))
     state.groups.size[:] = 0
-    state.overdue.prune(np.zeros(4, bool))
+    state.overdue.prune()
     assert not state.overdue.count

@@ -58,10 +58,11 @@ class Claims:
         self._peers, self._maps, self._quorum = reducer.peers, reducer.maps, reducer.quorum
         self._tasks, self._unsent = reducer.tasks, list[_Try]()
         self._amendments = reducer.state.amendments
+        self._first_epoch = 1  # no job has refused it. Otherwise each would take a trip to learn its own
 
     async def claim(self, entry: Entry) -> tuple[int, Reading]:
         """The epoch that a quorum has promised, and what it held. All of that is then on a quorum."""
-        key, epoch, loop = key_of(entry.id), 1, asyncio.get_running_loop()
+        key, epoch, loop = key_of(entry.id), self._first_epoch, asyncio.get_running_loop()
         timeout_s = CALL_TIMEOUT_S + TRANSFER_S_PER_SHARD * Layout.of(entry.spec).rollouts
         for tries in range(1, MAX_TRIES + 1):
             reducers, one = self._quorum.placement(key).reducers, _Try(entry, epoch, loop.create_future())
@@ -81,6 +82,7 @@ class Claims:
             if tries > 1 or one.outbid_by < epoch:  # a first try only learns the last leader's epoch
                 await asyncio.sleep(backoff_s(tries))
             epoch = max(epoch, one.outbid_by) + 1
+            self._first_epoch = max(self._first_epoch, one.outbid_by + 1)
         raise self._quorum.unavailable(key)
 
     async def _send(self) -> None:
@@ -141,4 +143,5 @@ def _outcomes(answer: Written) -> bytes:
 
 def _hear(tries: dict[int, _Try], reducer: str, answer: object) -> None:
     for key, one in tries.items():
-        one.hear(reducer, held_in(answer, key) if isinstance(answer, Claimed) else None)
+        if not one.done.done():
+            one.hear(reducer, held_in(answer, key) if isinstance(answer, Claimed) else None)

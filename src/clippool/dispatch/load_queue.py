@@ -11,7 +11,7 @@ from contextlib import asynccontextmanager
 
 from clippool.protocol.reports.values import Entry
 
-MAX_LOADS = 64  # at once
+MAX_LOADS = 256  # at once. Each trip waits for one of the leader's turns, which may be long
 HOLD_S = 0.5  # after this a load gives up its place, since a job with no quorum must hold up no other
 
 _Rank = tuple[int, int, int, int]

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.draws import Ages, DrawRows, Draws, Runner
+from clippool.model.lengths import NO_LENGTHS, Lengths
 from clippool.model.note import Note
 from clippool.model.spec import Spec
 
@@ -37,6 +38,7 @@ class Loaded(NamedTuple):
     note: Note = Note()  # the sum of its notes, with no failures
     elapsed_s: float = 0  # of its deadline, which leaves out the time in which every node was down
     watched_s: float = 0  # for so long, earlier leaders have had no word of the open draws with no age
+    lengths: Lengths = NO_LENGTHS  # of the first scores
 
 
 class Changes(NamedTuple):

@@ -136,7 +136,8 @@ class Claim(Message, tag=142):
 class HeldDraws(msgspec.Struct, array_like=True, gc=False):
     """What a replica held of a job as it promised. Unless the claim was TAKEN, only `promised` is set.
 
-    `first_scored`, `others` and `sample` are of one page of its rollouts. The last page has the other fields.
+    `first_scored`, `others`, `sample` and `lengths` are of one page of its rollouts. The last page has the
+    other fields.
     """
 
     outcome: int  # an `Outcome`
@@ -153,6 +154,7 @@ class HeldDraws(msgspec.Struct, array_like=True, gc=False):
     next: int = 0  # the first rollout of the next page, if there is one
     watched_s: float = 0  # for so long, it has had a leader and would have kept any age that came
     age_s: float = 0  # the job's
+    lengths: bytes = b""  # of the first scores, as `model.lengths` has them
 
 
 class Claimed(Message, tag=143):

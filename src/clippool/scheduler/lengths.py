@@ -56,7 +56,7 @@ def start_of(bins: Array) -> Array:
     return seconds
 
 
-def tally(state: State, groups: Array, seconds: Array, weight: float = 1.0) -> None:
+def tally(state: State, groups: Array, seconds: Array, weight: Array | float = 1.0) -> None:
     np.add.at(state.groups.finished.reshape(-1), groups * BINS + bins_of(seconds), np.float32(weight))
     state.overdue.note(groups, seconds, weight)
 

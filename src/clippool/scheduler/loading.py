@@ -9,6 +9,7 @@ import numpy as np
 from clippool.model.causes import Cause
 from clippool.model.changes import Loaded
 from clippool.model.draws import Draws, Stage
+from clippool.model.lengths import Lengths, lengths_of
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.rollouts import Layout, has_blocks
 from clippool.model.spec import Spec
@@ -75,14 +76,9 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
         _read_draws(state, job, loaded, begun, group_of, now)
     if loaded.sample.rows:
-        _learn(
-            state,
-            job,
-            loaded.sample,
-            group_of,
-            np.count_nonzero(loaded.is_done) / len(loaded.sample.array),
-        )
-    state.overdue.take_back(job)
+        weight = np.count_nonzero(loaded.is_done) / len(loaded.sample.array)
+        _learn_scores(state, job, loaded.sample, group_of, weight)
+        _learn_lengths(state, job, loaded.lengths, group_of)
 
 
 def _describe(state: State, job: int, loaded: Loaded) -> None:
@@ -196,7 +192,8 @@ def _read_draws(state: State, job: int, loaded: Loaded, begun: Array, group_of: 
     if any(one.runs_shards for one in loaded.draws.runners.values()):
         runs.adopt(state, job, table, listed, queued)
     if is_scored.any():
-        _learn(state, job, later := loaded.draws.take(where(is_scored)), group_of, 1)
+        _learn_scores(state, job, later := loaded.draws.take(where(is_scored)), group_of, 1)
+        _learn_lengths(state, job, lengths_of(later.array), group_of)
         scores.tally_shards(
             state, np.full(len(later.array), job), later.array["rollout"], later.score_matrix.ravel()
         )
@@ -209,17 +206,17 @@ def _workers_of(state: State, keys: Array, table: Draws, now: float) -> Array:
     return rows
 
 
-def _learn(state: State, job: int, scored: Draws, group_of: Array, weight: float) -> None:
+def _learn_scores(state: State, job: int, scored: Draws, group_of: Array, weight: float) -> None:
     """From scored draws, each of which stands for so many."""
-    table = scored.array
-    group = group_of[table["rollout"] // state.jobs.per_shard[job]]
-    jobs = np.full(len(table), job)
-    scores.tally(state, jobs, group, scored.score_matrix.ravel(), weight)
-    is_timed = (table["cause"] == 0) & (table["seconds"] >= 0)
-    is_timed &= table["epoch"] > 0  # an earlier job's fleet may have been far quicker
-    if is_timed.any():
-        state.jobs.sound_rollout[job] = table["rollout"][is_timed.argmax()]
-    lengths.tally(state, state.groups.first[job] + group[is_timed], table["seconds"][is_timed], weight)
+    group = group_of[scored.array["rollout"] // state.jobs.per_shard[job]]
+    scores.tally(state, np.full(len(group), job), group, scored.score_matrix.ravel(), weight)
+
+
+def _learn_lengths(state: State, job: int, timed: Lengths, group_of: Array) -> None:
+    if len(timed):
+        state.jobs.sound_rollout[job] = timed["rollout"].min()
+        group = group_of[timed["rollout"] // state.jobs.per_shard[job]]
+        lengths.tally(state, state.groups.first[job] + group, timed["seconds"], timed["weight"])
 
 
 def suspend(state: State, job: int) -> None:
@@ -234,7 +231,6 @@ def suspend(state: State, job: int) -> None:
     if len(rows) and jobs.stage[job] == ACTIVE:
         state.unread[jobs.token.item(job)] = [jobs.id[job]]
     jobs.stage[job], jobs.audience[job], jobs.is_over[job] = UNREAD, 0, False
-    state.overdue.set_aside(job)
     state.clear_job(job)
 
 

@@ -2,9 +2,6 @@
 
 A job waits for that moment, so the bin of a histogram is too coarse. It would be up to a fifth late. The few
 lengths that are near that bin or above it are therefore kept as they are.
-
-A job that is read from its replicas comes with only a sample of its lengths. So a leader that reads one
-again, as after a redo, goes on with those that it had.
 """
 
 import numpy as np
@@ -16,7 +13,6 @@ OVERDUE, MIN_OVERDUE_S = 2, 1.0
 BIN = 2 ** (1 / BINS_AN_OCTAVE)  # its end over its start
 KEPT = 1 / BIN**3  # of `p99_s`, which may yet fall
 LEAST_PRUNED = 1024
-STILL_TRUE = 0.8  # the share of its scores that a job must keep, for its old lengths to describe it
 
 _LENGTH = np.dtype([("key", np.uint32), ("seconds", np.float32), ("weight", np.float32)])
 
@@ -24,13 +20,12 @@ _LENGTH = np.dtype([("key", np.uint32), ("seconds", np.float32), ("weight", np.f
 class Overdue:
     def __init__(self, groups: Groups) -> None:
         self._groups, self._kept, self._most, self._keys = groups, bytearray(), 0, 0
-        self._aside: dict[int, tuple[Array, Array]] = {}  # by job: its groups' histograms and keys
 
     @property
     def count(self) -> int:
         return len(self._kept) // _LENGTH.itemsize
 
-    def note(self, rows: Array, seconds: Array, weight: float) -> None:
+    def note(self, rows: Array, seconds: Array, weight: Array | float) -> None:
         """Finished draws of these groups, each of which stands for so many."""
         groups = self._groups
         p99_s = groups.p99_s.take(rows)
@@ -41,25 +36,12 @@ class Overdue:
             groups.key[new] = (self._keys + np.arange(len(new))) % (2**32 - 1) + 1
             self._keys += len(new)
         lengths["key"], lengths["seconds"] = groups.key.take(rows), seconds.compress(is_long)
-        lengths["weight"] = weight
+        lengths["weight"] = weight.compress(is_long) if isinstance(weight, np.ndarray) else weight
         self._kept += lengths.tobytes()
 
-    def set_aside(self, job: int) -> None:
-        """Before its groups are given back."""
-        if len(rows := self._groups.rows_of(np.array([job]))):
-            self._aside[job] = self._groups.finished[rows], self._groups.key[rows]
-
-    def take_back(self, job: int) -> None:
-        """Once it has been read again."""
-        if aside := self._aside.pop(job, None):
-            groups, rows = self._groups, self._groups.rows_of(np.array([job]))
-            if STILL_TRUE * (had := aside[0].sum()) <= groups.finished[rows].sum() <= had / STILL_TRUE:
-                groups.finished[rows], groups.key[rows] = aside
-
-    def prune(self, is_unread: Array) -> None:
-        """`is_unread` is by job."""
-        groups, self._aside = self._groups, {job: one for job, one in self._aside.items() if is_unread[job]}
-        if self._aside or (self.count <= self._most and groups.size.any()):
+    def prune(self) -> None:
+        groups = self._groups
+        if self.count <= self._most and groups.size.any():
             return
         kept, rows = np.frombuffer(self._kept, _LENGTH), groups.rows_of(np.arange(len(groups.size)))
         rows = rows[groups.key[rows].argsort()]

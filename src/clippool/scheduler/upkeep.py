@@ -8,7 +8,7 @@ from clippool.model.causes import Cause
 from clippool.scheduler import ending, limits
 from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, OPEN, UNREAD
+from clippool.scheduler.tables import ACTIVE, OPEN
 from clippool.wire.fleet import Do
 
 MAX_DEPARTED = 1_000
@@ -40,7 +40,7 @@ def _note_departed(state: State, rows: Array) -> None:
 
 def tidy(state: State) -> None:
     draws, jobs, workers = state.draws, state.jobs, state.workers
-    state.overdue.prune(jobs.stage == UNREAD)
+    state.overdue.prune()
     state.strikes.keep(workers.fate == 0, jobs.stage == ACTIVE)
     if (is_spent := (jobs.stage != 0) & (jobs.stage != ACTIVE)).any():
         is_spent[draws.job] = False

@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.draws import Draws
+from clippool.model.lengths import lengths_of
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.intake import why_not_open
@@ -65,6 +66,7 @@ def _add_page(job: JobReplica, held: HeldDraws, first: int) -> None:
     held.first_scored, held.others = to_bitmap(first_scores), draws.others(first_scores, first)
     most = SAMPLED_SCORES_WITH_GOAL if job.spec.stop else SAMPLED_SCORES
     numbers, most = first + first_scores.nonzero()[0], max(most * len(first_scores) // draws.rollouts, 1)
+    held.lengths = lengths_of(draws.first_rows(numbers)).tobytes()
     numbers = numbers[:: max(-(-len(numbers) // most), 1)]
     held.sample = draws.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
     held.next = end * (end < draws.rollouts)

@@ -22,6 +22,7 @@ from clippool.model.draws import (
     merged,
     packed_runners,
 )
+from clippool.model.lengths import LENGTH
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.protocol.draws.backlog import Flags
@@ -58,7 +59,8 @@ def joined(pages: Sequence[HeldDraws]) -> HeldDraws:
         return pages[0]
     others, sample = merged(*(one.others for one in pages)), merged(*(one.sample for one in pages))
     first_scored = b"".join(one.first_scored for one in pages)
-    return replace(pages[-1], first_scored=first_scored, others=others, sample=sample)
+    lengths = b"".join(one.lengths for one in pages)
+    return replace(pages[-1], first_scored=first_scored, others=others, sample=sample, lengths=lengths)
 
 
 class Reading:
@@ -126,6 +128,7 @@ class Reading:
         is_doubting = any(self._ahead) and not np.array_equal(
             np.isnan(ages_s), np.isnan(_ages_in(draws, b"".join(one.ages for one in self._held)))
         )
+        fullest = self._held[int(np.argmax(list(map(np.count_nonzero, self._firsts))))]
         return Loaded(
             job_token(key_of(entry.id), entry.nonce),
             entry.id,
@@ -137,12 +140,13 @@ class Reading:
             draws,
             void_rows(draws.array, draws.runners, self._redos, self._layout.per_shard),
             ages_s,
-            max((one.sample for one in self._held), key=lambda sample: len(sample.rows)),
+            fullest.sample,
             frozenset(kept_out(self._redos)),
             inherited=frozenset(entry.versions),
             watched_s=0 if is_doubting else min(one.watched_s for one in self._held),
             note=add_up([one.note for one in self._held]),
             elapsed_s=max(one.age_s for one in self._held),
+            lengths=np.frombuffer(fullest.lengths, LENGTH),
         )
 
     def _believed(self, held: HeldDraws, ahead: set[int]) -> bytes:

@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.draws import DRAW, Ages, text_sizes
+from clippool.model.draws import DRAW, Ages, DrawRows, text_sizes
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog
 from clippool.protocol.messages import Write
@@ -60,18 +60,24 @@ class Routes:
         for piece, placement in enumerate(placements.take(cuts[:-1]).tolist()):
             for reducer in self.map.placements[placement].reducers:
                 own[reducer].append(piece)
-        writes, parts = {}, {}
+        writes, parts, everyone = {}, {}, _named(rows.rows, runners)
         for reducer, some in own.items():
             jobs, its_heads, its_rows, scores, text, its_ages = (
                 b"".join(map(column.__getitem__, some)) for column in pieces
             )
-            named = distinct(np.frombuffer(its_rows, DRAW)["runner"]).tolist()
-            own_runners = dict(zip(named, map(runners.__getitem__, named), strict=True))
+            own_runners = everyone  # a busy fleet's workers each have rows for most reducers
+            if len(its_rows) < len(everyone) * DRAW.itemsize:
+                own_runners = _named(np.frombuffer(its_rows, DRAW), everyone)
             writes[reducer] = Write(
                 self.map.version, its_heads, its_rows, scores, text, its_ages, own_runners
             )
             parts[reducer] = np.frombuffer(jobs, np.intp)
         return writes, parts, self._sizes.take(placements)
+
+
+def _named(rows: DrawRows, runners: Mapping[int, bytes]) -> dict[int, bytes]:
+    keys = distinct(rows["runner"]).tolist()
+    return dict(zip(keys, map(runners.__getitem__, keys), strict=True))
 
 
 def _pieces(column: NDArray[np.generic], edges: Ints) -> list[memoryview]:

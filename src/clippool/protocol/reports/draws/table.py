@@ -203,6 +203,10 @@ class DrawTable:
             rows, scores, text, self._runners.of(np.sort(np.frombuffer(keys, np.uint64))), self.metrics
         )
 
+    def first_rows(self, numbers: Numbers) -> DrawRows:
+        parts = bytes([FIRST]) * len(numbers)
+        return np.frombuffer(self._rows.gather(numbers.astype("<u4").tobytes(), parts, False, False)[0], DRAW)
+
     def shown(self, numbers: Numbers, *, with_text: bool = True) -> Draws:
         """For a reader, with the redos applied."""
         draws = self.take(numbers, with_text=with_text, is_settled=True)
