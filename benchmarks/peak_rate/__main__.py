@@ -51,6 +51,7 @@ OPTIONS = {
     "hold_s": (20.0, "over which the rate and the cost are taken"),
     "fault": ("", f"after the hold, one of {', '.join(faults.FAULTS)}"),
     "fault_s": (12.0, "how long it lasts"),
+    "starved_share": (0.1, "of the time, for which a starved node runs"),
     "after_s": (20.0, "how long the run goes on after it"),
     "logs": ("", "a folder for the nodes' logs"),
 }
@@ -86,7 +87,12 @@ def start_site(options, stack):
     for name in cluster.names if options.logs else ():
         Path(options.logs).mkdir(parents=True, exist_ok=True)
         stack.callback(shutil.copy, cluster.log_path(name), options.logs)
-    return SimpleNamespace(cluster=stack.enter_context(cluster), sandbox=sandbox, folder=folder)
+    return SimpleNamespace(
+        cluster=stack.enter_context(cluster),
+        sandbox=sandbox,
+        folder=folder,
+        starved_share=options.starved_share,
+    )
 
 
 def start_fleet(options, tasks, stack):

@@ -2,7 +2,7 @@
 
 import time
 
-SLOW_SYNC_S, STARVED_SHARE, STARVED_PERIOD_S, MOVE_EVERY_S = 0.25, 0.1, 0.1, 3.0
+SLOW_SYNC_S, STARVED_PERIOD_S, MOVE_EVERY_S = 0.25, 0.1, 3.0
 SURGE = 7  # times the slots. That is five times capacity, for a fleet that used 70% of it
 
 
@@ -40,9 +40,9 @@ def starve(site, name, for_s, *others):
     until = time.monotonic() + for_s
     while time.monotonic() < until:
         site.cluster.pause(name, *others)
-        yield (1 - STARVED_SHARE) * STARVED_PERIOD_S
+        yield (1 - site.starved_share) * STARVED_PERIOD_S
         site.cluster.resume(name, *others)
-        yield STARVED_SHARE * STARVED_PERIOD_S
+        yield site.starved_share * STARVED_PERIOD_S
 
 
 def starve_all(site, name, for_s):

@@ -21,7 +21,7 @@ from clippool.wire.fleet import ANSWER, BRIEF, FRAME, Brief, Do, Happened, Hello
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 
 TICK_S, BIN_S, MAX_RUN_S, MAX_JOBS = 0.01, 0.1, 3600, 2**20
-STARTS, SAVES, FRAMES, SESSIONS, LATE_MS = COUNTED = range(5)  # in each bin of time
+STARTS, SAVES, FRAMES, SESSIONS, LATE_MS, BUSY = COUNTED = range(6)  # in each bin of time
 FREE, WAITING, RUNNING, ENDED = range(4)
 EVENT, HELD, ORDER = (np.dtype(layout.fields) for layout in (fleet.EVENT, fleet.HELD, fleet.ORDER))
 SEAT = {
@@ -176,6 +176,7 @@ class Fleet:
             self._obey(now)
         if len(self._waiting):
             self._start(now)
+        self._bin[BUSY] = self._busy.sum()
         is_beat = self._beat_at <= now
         self._beat_at[is_beat] = self._next_beat(is_beat, now)
         if len(due := (is_beat | self._is_urgent).nonzero()[0]):

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.peak_rate.fleet import BIN_S, FRAMES, LATE_MS, MAX_JOBS, SAVES, SESSIONS, STARTS
+from benchmarks.peak_rate.fleet import BIN_S, BUSY, FRAMES, LATE_MS, MAX_JOBS, SAVES, SESSIONS, STARTS
 
-NORMAL_SHARE, STALLED_SHARE, WINDOW_S, SETTLED_S = 0.9, 0.5, 1.0, 10
+NORMAL_SHARE, STALLED_SHARE, SETTLED_S = 0.9, 0.5, 10
 
 
 class Used(NamedTuple):
@@ -16,15 +16,11 @@ class Used(NamedTuple):
     memory_bytes: int
 
 
-def back_after_s(starts, normal):
-    """When the first second with enough starts began, after the last with under half. None if none did.
-
-    Later dips are the fleet's own, since rollouts that began together end together.
-    """
-    shares = np.convolve(starts, np.ones(round(WINDOW_S / BIN_S)), "valid") / (normal * WINDOW_S)
+def back_after(shares):
+    """When they came up to 90%, after they were last under half."""
     last_low = (shares < STALLED_SHARE).nonzero()[0].max(initial=0)
     later = (shares[last_low:] >= NORMAL_SHARE).nonzero()[0]
-    return BIN_S * (last_low + later[0]) if len(later) else None
+    return f"in {BIN_S * (last_low + later[0]):.1f} s" if len(later) else "never"
 
 
 def show(options, marks, board, finals):
@@ -42,6 +38,9 @@ def show(options, marks, board, finals):
 
     def between(began_s, ended_s, column):
         return counts[:, round((began_s - zero_s) / BIN_S) : round((ended_s - zero_s) / BIN_S), column]
+
+    def busy(began_s, ended_s):
+        return between(began_s, ended_s, BUSY).sum(0)
 
     def rate(began_s, ended_s, column=SAVES):
         return between(began_s, ended_s, column).sum(0).mean() / BIN_S
@@ -75,6 +74,8 @@ def show(options, marks, board, finals):
     )
     seconds = np.arange(zero_s, marks.ended_s - 1)
     print("thousands saved in each second:", *(f"{rate(at, at + 1) / 1000:.0f}" for at in seconds))
+    shares = (busy(at, at + 1).max() / options.workers / options.slots for at in seconds)
+    print("percent of the slots busy:", *(f"{100 * share:.0f}" for share in shares))
     show_waits("in the hold", *hold)
     if marks.fault:
         (fault_s, healed_s, healthy_s), normal = marks.fault, min(rate(*hold, STARTS), offered)
@@ -86,9 +87,10 @@ def show(options, marks, board, finals):
         )
         show_waits("in the fault", fault_s, healed_s)
         show_waits(f"from {SETTLED_S} s after it", healed_s + SETTLED_S, marks.ended_s)
+        # Rollouts that began together end together, so starts dip again after an empty fleet has filled.
         for name, span in ("it began", (fault_s, healed_s)), ("it ended", (healed_s, marks.ended_s)):
-            back_s = back_after_s(between(*span, STARTS).sum(0), normal)
+            starts = np.convolve(between(*span, STARTS).sum(0), np.ones(round(1 / BIN_S)), "valid") / normal
+            shares = busy(*span) / np.median(busy(*hold))
             print(
-                f"after {name}, starts were",
-                "not back at 90%" if back_s is None else f"back at 90% in {back_s:.1f} s",
+                f"after {name}, starts were at 90% {back_after(starts)}, and busy slots {back_after(shares)}"
             )
