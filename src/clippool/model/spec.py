@@ -43,7 +43,7 @@ def check_job_id(job_id: str) -> str:
     return job_id
 
 
-@lru_cache(maxsize=16_384)
+@lru_cache(maxsize=32_768)
 def key_of(name: str) -> int:
     """The 64-bit number that stands for a job id or a worker's name in packed reports. Never 0."""
     return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest(), "little") or 1

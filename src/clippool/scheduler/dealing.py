@@ -9,12 +9,12 @@ from clippool.scheduler import copies, decks, ending, limits, loads, piles, plac
 from clippool.scheduler.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
 from clippool.scheduler.shares import Shares, apportion
 from clippool.scheduler.state import State
+from clippool.scheduler.stretch import BEHIND_S
 from clippool.scheduler.tables import ACTIVE, OPEN
 from clippool.wire.fleet import MAX_SEATS
 from clippool.wire.work import MAX_BEAT_S
 
-MAX_GRANTS = 10_000  # of a turn
-BEHIND_S = 0.5  # a leader that reads frames later than this fills no spare seats, and grants ever less
+MAX_GRANTS = 16_000  # of a turn
 MISSED_S = 2.5 * MAX_BEAT_S  # a worker that has been silent for longer gets no grants
 FAR_SLOWER = 10  # times. Waiting for such a worker would stall a job
 OUTLASTING = 2  # times a slow worker's draw, for which a job's queue must last if it is to help

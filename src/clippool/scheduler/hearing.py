@@ -5,11 +5,12 @@ import numpy as np
 from clippool.model.causes import Cause
 from clippool.model.limits import MAX_DEADLINE_S
 from clippool.scheduler import limits, pace, spending
-from clippool.scheduler.columns import Array, are_first, cut_objects, where
+from clippool.scheduler.columns import Array, are_first, cut_objects, grouped, where
 from clippool.scheduler.frames import Frames
 from clippool.scheduler.state import State
+from clippool.scheduler.stretch import MAX_EXTRA_S
 from clippool.wire.fleet import Happened, Leaving
-from clippool.wire.work import MAX_RETRY_S
+from clippool.wire.work import MAX_BEAT_S, MAX_RETRY_S
 
 STARTED, DENIED = Happened.STARTED.value, Happened.DENIED.value
 DRIFT = 0.05  # of the time that passes: how fast a lasting delay comes to be taken for a worker's usual one
@@ -30,6 +31,8 @@ def hear(state: State, frames: Frames, worker: Array, order: Array, now: float) 
     workers.frames[heard], workers.clock_s[heard] = heads["number"].astype(np.int64) + 1, clock_s
     workers.returned_at[heard.compress((waited_s > PAUSE_S) & (waited_s < MAX_DEADLINE_S))] = now
     workers.heard_at[heard], workers.listened_s[heard] = now, state.listened_s
+    if state.stretch.review(state.lag_s, len(state.link_rows), now):  # a longer beat is no silence
+        workers.listened_s[heard] += np.clip(workers.beat_s.take(heard) - MAX_BEAT_S, 0, MAX_EXTRA_S)
     workers.asked_at[heard.compress(~workers.is_unanswered.take(heard))] = now
     workers.slots[heard], workers.is_unanswered[heard] = heads["slots"], True
     if state.drains.names:
@@ -89,7 +92,7 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
         draws.cause[rows.take(kept)] = own_events["cause"]
 
     ends = where((kind > STARTED) & (told <= STARTED))
-    ends = ends.take(rows.take(ends).argsort(kind="stable"))
+    ends = grouped(ends, rows.take(ends))
     ends = ends.compress(are_first(rows.take(ends)))
     at, rows, kind = at.take(ends), rows.take(ends), kind.take(ends)
     events, earlier_s = events.take(at), draws.age.take(rows)

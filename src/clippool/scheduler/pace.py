@@ -38,7 +38,7 @@ def beat_s(state: State) -> float:
     usual_s = min(mean_s(state), 2 * state.longest_s)  # draws that have all just begun may be about to end
     cheap_s = max(usual_s / CHEAP_BEATS_PER_DRAW, busy / CHEAP_FRAMES_A_SECOND)
     least_s = max(MIN_BEAT_S, busy / MAX_FRAMES_A_SECOND)
-    return min(max(min(usual_s / BEATS_PER_DRAW, cheap_s), least_s), MAX_BEAT_S)
+    return min(max(min(usual_s / BEATS_PER_DRAW, cheap_s), least_s), MAX_BEAT_S) * state.stretch.times
 
 
 def lead_s(state: State) -> float:

@@ -21,7 +21,7 @@ def beats_s(state: State, due: Array, now: float) -> Array:
     if state.jobs.count:
         beat_s = pace.beat_s(state)
         own_s = np.where(workers.is_watched.take(due), max(beat_s / WATCHED_FRAMES, pace.MIN_BEAT_S), beat_s)
-        return np.where(workers.busy.take(due), own_s, MAX_BEAT_S)
+        return np.where(workers.busy.take(due), own_s, MAX_BEAT_S * state.stretch.times)
     rests_s = workers.rest_s.take(due)
     workers.rests_until[due] = np.where(rests_s > 0, now + rests_s, -math.inf)
     return np.maximum(rests_s, MAX_BEAT_S)

@@ -14,6 +14,7 @@ from clippool.scheduler.interface import TURN_S
 from clippool.scheduler.journal import Journal
 from clippool.scheduler.overdue import Overdue
 from clippool.scheduler.record_list import RecordList
+from clippool.scheduler.stretch import Stretch
 from clippool.scheduler.strikes import Strikes
 from clippool.scheduler.tables import (
     LISTED,
@@ -78,6 +79,7 @@ class State:
         self.heard_at = -math.inf  # any worker
         self.returned_s = 0.0  # `listened_s` when a worker last came back with an earlier leader's draws
         self.lag_s = 0.0  # how late the latest frames were read
+        self.stretch = Stretch(now)
         self.turn_s = TURN_S  # the usual gap between turns, while frames keep coming
         self.ends = self.exposure_s = 0.0  # as a worker's, for the fleet
         self.longest_s = 0.0  # the greatest age that a draw has lately had

@@ -29,6 +29,7 @@ from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S,
 
 MAX_BATCH_BYTES = 4 * 2**20  # of rows, unless one turn's changes have more
 RECONCILE_FROM_FAILURE = 2
+PATIENCE = 4  # usual saves, before a repeat. An overloaded cluster would otherwise get everything twice
 NOT_OVER = np.iinfo(np.intp).max
 FIRST_JOBS = 8
 
@@ -59,6 +60,7 @@ class Batch:
     parts: dict[str, Ints]  # the places of each write's jobs
     needed: Ints  # votes, for a quorum
     spare: Ints  # how many more replicas may decline
+    sent_at: float
     is_open: Flags = field(init=False)
     lacks_room: Flags = field(init=False)  # at some replica
 
@@ -85,6 +87,7 @@ class Writer:
         self._number = self._serial = self._claims = 0
         self._has_saved = False  # some of what it holds, since it last dropped that
         self._routes: Routes | None = None
+        self._save_s = 0.0  # how long a save has lately taken
 
     def add(self, token: int, key: int, nonce: int, epoch: int, generation: int, metrics: int) -> None:
         """A job whose replicas have promised this epoch."""
@@ -209,10 +212,11 @@ class Writer:
         self._serial += 1
         jobs["failures"][handles] += jobs["batch"].take(handles) > 0  # the last try timed out
         jobs["batch"][handles] = self._serial
-        jobs["due_at"][handles] = now + self._waits_s(handles, TAKEOVER_S, CALL_TIMEOUT_S)
+        first_s = max(TAKEOVER_S, PATIENCE * self._save_s)
+        jobs["due_at"][handles] = now + self._waits_s(handles, first_s, max(first_s, CALL_TIMEOUT_S))
         claims, needed = jobs["claim"].take(handles), sizes // 2 + 1
         return Batch(
-            self._serial, handles, claims, through.take(handles), writes, parts, needed, sizes - needed
+            self._serial, handles, claims, through.take(handles), writes, parts, needed, sizes - needed, now
         )
 
     def _add_notes(self, writes: dict[str, Write], are_in: Flags) -> None:
@@ -250,6 +254,8 @@ class Writer:
         places = places.compress(~are_lost & batch.is_open.take(places))
         saved, failed = (places.compress(are) for are in (batch.needed[places] == 0, batch.spare[places] < 0))
         batch.is_open[saved] = batch.is_open[failed] = False
+        if len(saved):
+            self._save_s += (min(now - batch.sent_at, CALL_TIMEOUT_S) - self._save_s) / 4
         return News(self._on_saved(batch, saved), lost, self._on_failed(batch, failed, now))
 
     def _on_saved(self, batch: Batch, places: Ints) -> list[tuple[Tokens, int]]:
