@@ -1,9 +1,8 @@
 """What one real `clippool worker` costs, on a running three-node cluster.
 
-Run from the repository's root: python -m benchmarks.worker_cost CASE ... [--worker-cpus LIST]
+Run from the repository's root: python -m benchmarks.worker_cost CASE ... [--workers N] [--floor]
 CASE is one of:
 
-    floor   a bare asyncio task and timer for each rollout, at the rates of `main` and `brief`
     main    256 async slots whose rollouts last 2.5 s on average, as in the main job
     timed   the same, with a `rollout_timeout_s`
     slow    the same slots, with rollouts of 8 s
@@ -14,13 +13,14 @@ CASE is one of:
     idle    500 tasks with no job
 
 Figures come from a steady stretch. The task counts its own ends, and the system the processes' time.
+`--floor` also runs each async task on a bare event loop, which is the limit. A small fleet sends more frames
+and keeps its caches warmer, so the main job at full size is like `slow --workers 80 --settle-s 16`.
 """
 
 import argparse
 import asyncio
 import contextlib
 import os
-import random
 import subprocess
 import sys
 import tempfile
@@ -29,6 +29,7 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import numpy as np
 import psutil
 
 import clippool
@@ -36,9 +37,10 @@ from clippool.node.local import LocalCluster
 
 SLOTS, MEAN_S, ONE_WAY_S, IDLE_TASKS = 256, 2.5, 0.03, 500
 TASK = f"""
-import asyncio, mmap, random, subprocess, clippool
+import asyncio, mmap, os, random, subprocess, clippool
 
-with open("ends", "r+b") as file:
+with open(f"{{os.getpid()}}.ends", "w+b") as file:
+    file.truncate(8)
     ends = memoryview(mmap.mmap(file.fileno(), 8)).cast("q")
 
 def score(rollout):
@@ -59,6 +61,19 @@ def plain(rollout):
 
 globals().update({{f"idle{{number}}": sleeps for number in range({IDLE_TASKS})}})
 """
+BARE = """
+import sys
+
+slots, loop, tasks = int(sys.argv[1]), asyncio.new_event_loop(), {}
+rollout = clippool.Rollout("job", 0, 0, None, 0, float(sys.argv[2]))
+
+async def run(slot):
+    await sleeps(rollout)
+    tasks[slot] = loop.create_task(run(slot))
+
+tasks.update({slot: loop.create_task(run(slot)) for slot in range(slots)})
+loop.run_forever()
+"""
 CASES = {  # the tasks, the slots, and the job's fields
     "main": (["sleeps"], SLOTS, {"params": MEAN_S}),
     "timed": (["sleeps"], SLOTS, {"params": MEAN_S, "rollout_timeout_s": 60}),
@@ -69,23 +84,6 @@ CASES = {  # the tasks, the slots, and the job's fields
     "far": (["sleeps"], 16, {"params": 0.1}),
     "idle": ([f"idle{number}" for number in range(IDLE_TASKS)], 1, None),
 }
-
-
-async def floor(mean_s, seconds):
-    ends, loop = 0, asyncio.get_running_loop()
-
-    async def rollout():
-        nonlocal ends
-        await asyncio.sleep(mean_s * random.uniform(0.5, 1.5))
-        ends += 1
-        tasks[ends % (4 * SLOTS)] = loop.create_task(rollout())
-
-    tasks = {-slot: loop.create_task(rollout()) for slot in range(SLOTS)}
-    await asyncio.sleep(2 * mean_s)
-    first, cpu_s = ends, time.process_time()
-    await asyncio.sleep(seconds)
-    each_us = 1e6 * (time.process_time() - cpu_s) / (ends - first)
-    print(f"floor: {(ends - first) / seconds:,.0f} rollouts a second, {each_us:.1f} µs each")
 
 
 async def relay(url, ready):
@@ -118,63 +116,113 @@ def cpu_s_of(pid):
     return time.clock_gettime(~pid << 3 | 2)
 
 
+def counts_of(pids):
+    """Their microseconds, their wake-ups, and their reads and writes of files and pipes."""
+    threads = [thread.id for pid in pids for thread in psutil.Process(pid).threads()]
+    wakes = 0
+    for thread in threads:
+        with contextlib.suppress(psutil.Error):
+            wakes += psutil.Process(thread).num_ctx_switches().voluntary
+    calls = sum(sum(psutil.Process(pid).io_counters()[:2]) for pid in pids)
+    return 1e6 * sum(map(cpu_s_of, pids)), wakes, calls
+
+
+def ends_in(folder):
+    return sum(int.from_bytes(path.read_bytes(), sys.byteorder) for path in folder.glob("*.ends"))
+
+
+def start(stack, folder, options, command, env=None):
+    pinned = ["taskset", "-c", options.worker_cpus] * bool(options.worker_cpus)
+    process = subprocess.Popen([*pinned, sys.executable, *command], cwd=folder, env=os.environ | (env or {}))
+    stack.enter_context(process)
+    stack.callback(process.kill)
+    return process
+
+
 def measure(case, cluster, folder, options):
     names, slots, fields = CASES[case]
+    (folder := folder / case).mkdir()
     (folder / f"{case}_task.py").write_text(TASK)
-    (counter := folder / "ends").write_bytes(bytes(8))
     tasks = [f"{case}_task:{name}" for name in names]
-    command = ["taskset", "-c", options.worker_cpus] * bool(options.worker_cpus)
-    command += [sys.executable, "-m", "clippool", "worker", "--concurrency", str(slots)]
+    command = ["-m", "clippool", "worker", "--concurrency", str(slots)]
     command += [word for task in tasks for word in ("--task", task)]
-    env = os.environ | cluster.env() | ({"CLIPPOOL_URL": far_url(cluster.urls[0])} if case == "far" else {})
+    env = cluster.env() | ({"CLIPPOOL_URL": far_url(cluster.urls[0])} if case == "far" else {})
+    reducers = [pid for name in cluster.names for pid in cluster.reducer_pids(name)]
     with clippool.Client(cluster.urls, cluster.token) as client, contextlib.ExitStack() as stack:
-        worker = stack.enter_context(subprocess.Popen(command, cwd=folder, env=env))
-        stack.callback(worker.kill)
+        workers = [
+            start(stack, folder, options, [*command, "--name", f"{case}{number}"], env)
+            for number in range(options.workers)
+        ]
+        while sum(one.live and one.task == tasks[-1] for one in client.workers().workers) < len(workers):
+            if any(worker.poll() is not None for worker in workers):
+                raise SystemExit("a worker has exited")
+            time.sleep(0.2)
         if fields:
             size = {"shards": 1_000_000, "rollouts_per_shard": 1, "value_range": (0, 1), "deadline_s": 600}
             stack.callback(client.submit(case, task=tasks[0], **size, **fields).cancel)
-            while not any(counter.read_bytes()) and worker.poll() is None:  # until a rollout has ended
+            while not ends_in(folder):
                 time.sleep(0.05)
+        parents = [worker.pid for worker in workers]
+        children = [child.pid for pid in parents for child in psutil.Process(pid).children()]
+        report(case, folder, options, parents, children, reducers)
+    if case == "idle":
         time.sleep(options.settle_s)
-        family = [psutil.Process(worker.pid), *psutil.Process(worker.pid).children()]
-        reducers = [pid for name in cluster.names for pid in cluster.reducer_pids(name)]
-
-        def reading():
-            ends = int.from_bytes(counter.read_bytes(), sys.byteorder)
-            own = [cpu_s_of(one.pid) for one in family]
-            return time.monotonic(), ends, own[0], sum(own), sum(map(cpu_s_of, reducers))
-
-        before = reading()
+        before = sum(map(cpu_s_of, reducers))
         time.sleep(options.seconds)
-        seconds, ends, parent_s, all_s, nodes_s = (
-            new - old for new, old in zip(reading(), before, strict=True)
-        )
-        memory = sum(one.memory_full_info().uss for one in family) >> 20
-    words = (
-        f"{all_s / seconds:.3f} cores and {memory} MiB of its own, the reducers {nodes_s / seconds:.3f} cores"
-    )
+        cores = (sum(map(cpu_s_of, reducers)) - before) / options.seconds
+        print(f"With no worker, the reducers take {cores:.3f} cores")
+
+
+def measure_floor(case, folder, options):
+    """The same task on a bare event loop."""
+    _, slots, fields = CASES[case]
+    (folder := folder / f"floor-{case}").mkdir()
+    (folder / "bare.py").write_text(TASK + BARE)
+    with contextlib.ExitStack() as stack:
+        command = ["bare.py", str(slots), str(fields["params"])]
+        pids = [start(stack, folder, options, command).pid for _ in range(options.workers)]
+        while len(list(folder.glob("*.ends"))) < len(pids) or not ends_in(folder):
+            time.sleep(0.05)
+        report(f"{case}, with no worker", folder, options, [], pids, [])
+
+
+def report(case, folder, options, parents, children, reducers):
+    def reading():
+        cpu_s = sum(map(cpu_s_of, reducers))
+        return np.array([time.monotonic(), ends_in(folder), cpu_s, *counts_of(parents), *counts_of(children)])
+
+    time.sleep(options.settle_s)
+    before = reading()
+    time.sleep(options.seconds)
+    seconds, ends, nodes_s, *counts = reading() - before
+    parent, child = np.reshape(counts, (2, -1))
+    memory = sum(psutil.Process(pid).memory_full_info().uss for pid in parents + children) // options.workers
+    words = f"{(parent + child)[0] / 1e6 / seconds / options.workers:.3f} cores and {memory >> 20} MiB each"
+    words += f", the reducers {nodes_s / seconds:.3f} cores" * bool(reducers)
     if ends:
-        words += f"; {ends / seconds:,.0f} rollouts a second, {1e6 * all_s / ends:.0f} µs each"
-        words += f", {1e6 * parent_s / ends:.0f} of them in the parent"
+        words += f"; {ends / seconds / options.workers:,.0f} rollouts a second, each with "
+        words += "{:.0f} µs, {:.2f} wake-ups and {:.1f} reads and writes".format(*(parent + child) / ends)
+        words += "; the parent's are {:.0f}, {:.2f} and {:.1f}".format(*parent / ends) * bool(parents)
     if case == "far":
-        words += f"; {slots * seconds / (ends * fields['params']):.3f} times their work"
+        _, slots, fields = CASES[case]
+        words += f"; {options.workers * slots * seconds / (ends * fields['params']):.3f} times their work"
     print(f"{case}: {words}", flush=True)
 
 
 def main():
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("cases", nargs="+", choices=["floor", *CASES])
+    parser.add_argument("cases", nargs="+", choices=CASES)
+    parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--floor", action="store_true")
     parser.add_argument("--worker-cpus", default="")
     parser.add_argument("--settle-s", type=float, default=6)
     parser.add_argument("--seconds", type=float, default=10)
     options = parser.parse_args()
-    if "floor" in options.cases:
-        for mean_s in MEAN_S, 0:
-            asyncio.run(floor(mean_s, options.seconds))
-    if cases := [case for case in options.cases if case != "floor"]:
-        with tempfile.TemporaryDirectory() as folder, LocalCluster(f"{folder}/c", reducers=1) as cluster:
-            for case in cases:
-                measure(case, cluster, Path(folder), options)
+    with tempfile.TemporaryDirectory() as folder, LocalCluster(f"{folder}/c", reducers=1) as cluster:
+        for case in options.cases:
+            measure(case, cluster, Path(folder), options)
+            if options.floor and CASES[case][0] == ["sleeps"]:
+                measure_floor(case, Path(folder), options)
 
 
 if __name__ == "__main__":

@@ -61,7 +61,7 @@ ON_A_CLUSTER = {
     "report_cost.py": "0.001",
     "restarts.py": "--restarts 1 --jobs 4 --workers 4 --reducers 1 --limit-s 600",
     "rollout_interfaces.py": "200 --starts 1",
-    "worker_cost": "far --settle-s 1 --seconds 1",
+    "worker_cost": "far --floor --settle-s 1 --seconds 1",
     "single_rollouts.py": "1 200 preempted",
     "slow_node.py": "--periods 0.5 --seconds 1 --shards 20 --rate 5",
     "small_paths.py": "--scale 0.001 --reducers 1",

@@ -1,6 +1,7 @@
 """The seeds of a shard's rollouts."""
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache
 from typing import Any
 
 from clippool.model.errors import Invalid
@@ -8,6 +9,11 @@ from clippool.model.spec import key_of
 
 MAX_ROLLOUTS = 1_000_000
 _MASK = 2**31 - 1  # every random number library takes a seed of 31 bits
+
+
+@lru_cache(1024)
+def _keys_of(job_seed: int) -> tuple[int, int]:
+    return divmod(key_of(str(job_seed)), 2**32)
 
 
 def rollout_seeds(
@@ -19,7 +25,7 @@ def rollout_seeds(
     """
     if rollouts > MAX_ROLLOUTS:
         raise Invalid(f"rollouts_per_shard is {rollouts:,}, and a worker runs at most {MAX_ROLLOUTS:,}")
-    inner, outer = divmod(key_of(str(job_seed)), 2**32)
+    inner, outer = _keys_of(job_seed)
     seeds = []
     for index in range(rollouts) if indices is None else indices:
         seed = (shard * rollouts + index + inner) * 0x7FEB352D & _MASK

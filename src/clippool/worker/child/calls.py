@@ -18,6 +18,7 @@ class Calls:
 
     def __init__(self, board: "memoryview[float]") -> None:
         self._board, self._lock = board, threading.RLock()
+        self.unfinished = set[Future[Any]]()  # of rollouts
         # asyncio's own has at most 32 threads, whatever `--concurrency` is.
         self.default_pool = ThreadPoolExecutor(2**20, THREAD_NAME)
         self.watch(ThreadPoolExecutor)
@@ -42,7 +43,9 @@ class Calls:
                 with self._lock:
                     calls = run.calls = {} if run.calls is None else run.calls
                 calls[call] = pool
+                self.unfinished.add(call)
                 call.add_done_callback(calls.pop)
+                call.add_done_callback(self.unfinished.discard)
             return call
 
         kind.submit = submit

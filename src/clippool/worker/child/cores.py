@@ -15,6 +15,7 @@ from clippool.worker.child.run import Run
 from clippool.worker.killing import all_pids
 
 SAMPLES = 16  # within one time limit, since a command's figures go when it ends
+STALE_S = 1.0  # the age at which the main thread's figures are read again
 
 Times = tuple[float, float]  # of a thread: on a core, and waiting for one
 
@@ -24,12 +25,32 @@ class Cores:
         self._main = f"/proc/self/task/{os.getpid()}"
         self._read_at = self._listed_at = -math.inf
         self._main_times: Times = 0, 0
+        self._cores = 0.0  # once it has been read, since `_read_at`
+        self._at_start: dict[str, Times] = {}
         self._groups = defaultdict[int, list[int]](list)
+
+    def refresh(self, now: float) -> None:
+        """Call it at each tick."""
+        if now > self._read_at + STALE_S:
+            self._read(now)
+
+    def _read(self, now: float) -> None:
+        self._read_at, self._main_times, self._cores = now, _times_of(self._main), 0
+        self._at_start = {self._main: self._main_times, "held": (0, 0)}
+
+    def note_start(self, run: Run) -> None:
+        """Under a long limit, its first sample is the last that was read. So most rollouts never need one."""
+        if (gap_s := run.grant.timeout_s / SAMPLES) >= STALE_S and any(self._main_times):
+            run.core_times, run.sampled_at, run.sample_at = (
+                self._at_start,
+                run.started_at,
+                run.started_at + gap_s,
+            )
 
     def sample(self, run: Run, now: float, held_s: float) -> None:
         """Adds to its `starved_s`. `held_s` is how long its code has held the main thread."""
         if now > self._read_at:
-            self._read_at, self._main_times = now, _times_of(self._main)
+            self._read(now)
         if not any(self._main_times):  # the system does not say, or the process is out of files
             return
         before, times = run.core_times, {path: _times_of(path) for path in self._threads_of(run, now)}
@@ -40,7 +61,8 @@ class Cores:
             gains[self._main] = min(gains[self._main][0], most_s), min(gains[self._main][1], most_s)
             cpu_s, waits_s = zip(*gains.values(), strict=True)
             if max(waits_s) > 0:
-                run.starved_s += max(min(max(waits_s), now - run.sampled_at - sum(cpu_s) / _cores()), 0)
+                self._cores = self._cores or _cores()
+                run.starved_s += max(min(max(waits_s), now - run.sampled_at - sum(cpu_s) / self._cores), 0)
         run.core_times, run.sampled_at = times, now
         run.sample_at = now + (run.grant.timeout_s / SAMPLES or math.inf)
 

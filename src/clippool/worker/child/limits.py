@@ -6,6 +6,7 @@ that others hold up for too long is stopped as LOST.
 """
 
 import contextlib
+import math
 import time
 from collections.abc import Collection, Iterator
 from time import process_time
@@ -13,8 +14,8 @@ from time import process_time
 from clippool.model.causes import Cause
 from clippool.wire.fleet import Happened
 from clippool.worker.board import HOLDER, PULSE
-from clippool.worker.child.calls import waits_for_shared_pool
-from clippool.worker.child.cores import Cores
+from clippool.worker.child.calls import Calls, waits_for_shared_pool
+from clippool.worker.child.cores import SAMPLES, Cores
 from clippool.worker.child.loop import SharedLoop
 from clippool.worker.child.run import Run
 from clippool.worker.messages import Ended
@@ -28,23 +29,33 @@ MOST_LIMITS = 4  # so many times its limit, a rollout may take with its excuses
 class Limits:
     """Hold the journal's lock for each call."""
 
-    def __init__(self, loop: SharedLoop) -> None:
-        self._loop, self._board, self._cores = loop, loop.board, Cores()
+    def __init__(self, loop: SharedLoop, calls: Calls) -> None:
+        self._loop, self._board, self._calls, self._cores = loop, loop.board, calls, Cores()
         self._cpu_s = self._busy_s = 0.0
+        self._due_at = math.inf  # until then no run needs a sample, or can be overdue
+
+    def note_start(self, run: Run) -> None:
+        """Of one that has a limit, after a `tick`."""
+        self._cores.note_start(run)
+        self._due_at = min(self._due_at, _due_at(run))
 
     def rest(self) -> None:
         """No tick is due until the next call of `tick`."""
         self._board[PULSE] = 0
 
     def tick(self, runs: Collection[Run], now: float) -> None:
-        """Hand out excuses for the time since the last tick."""
+        """Hand out excuses for the time since the last tick. Most ticks have none, and read no run."""
         last, self._board[PULSE] = self._board[PULSE], now
         cpu_s, self._cpu_s = process_time() - self._cpu_s, process_time()
         busy_s = self._loop.busy_s + self._loop.held_s(now)
         is_loop_full, self._busy_s = busy_s - self._busy_s > 0.9 * (now - last), busy_s
         late_s = now - last - TICK_S
-        for run in runs if last else ():
-            if now >= run.sample_at:
+        self._cores.refresh(now)
+        if len(runs) == 1:  # a shard function's limit changes as it goes
+            self._due_at = now
+        has_news = now >= self._due_at or late_s > LATE_S or is_loop_full or self._calls.unfinished
+        for run in runs if last and has_news else ():
+            if now >= run.sample_at and run.grant.timeout_s:
                 self._sample(run, now)
             if late_s > LATE_S:
                 lost_s = min(late_s, now - run.started_at)
@@ -61,6 +72,9 @@ class Limits:
         self._cores.sample(run, now, held_s if run.task or run.thread else now - run.started_at)
 
     def overdue(self, runs: Collection[Run], now: float) -> Iterator[tuple[Run, Ended]]:
+        if now < self._due_at:
+            return
+        self._due_at = min((_due_at(run) for run in runs if run.grant.timeout_s), default=math.inf)
         for run in runs:
             limit_s = run.grant.timeout_s
             if limit_s and now - run.started_at > limit_s and not run.is_stopping:  # noqa: SIM102
@@ -95,6 +109,12 @@ class Limits:
             why = f"other work held it up for most of {MOST_LIMITS} times its rollout_timeout_s"
             return Ended(run.id, now, Happened.LOST, [], Cause.TIMEOUT, why)
         return None
+
+
+def _due_at(run: Run) -> float:
+    """A sample may be a little late, so that it is taken with others."""
+    limit_s = run.grant.timeout_s
+    return min(run.sample_at + limit_s / (4 * SAMPLES), run.started_at + limit_s)
 
 
 def _cpu_s_of(thread: int) -> float:

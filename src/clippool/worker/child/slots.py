@@ -44,7 +44,8 @@ class Slots:
     ) -> None:
         self._functions, self._wake = functions, wake
         self._journal, self._notices, self._shared, self._calls, self._till = parts
-        self._lock, self._limits, self._health = self._journal.lock, Limits(self._shared), Health(concurrency)
+        self._lock, self._health = self._journal.lock, Health(concurrency)
+        self._limits = Limits(self._shared, self._calls)
         is_inline = concurrency == 1 and not all(map(inspect.iscoroutinefunction, functions.values()))
         self.ways = Ways(self._shared, self._calls, self._finish, is_inline)
         self._jobs: dict[int, Job] = {}
@@ -53,6 +54,7 @@ class Slots:
         self._context = contextvars.copy_context()  # with what the team's modules have set
         self.runs: dict[int, Run] = {}
         self._ended: deque[Run] = deque()  # whose subprocesses have yet to be ended
+        self._stopping: list[Run] = []
         self._leaky: list[Run] = []  # that were stopped, and whose calls run on
         self._slots = self._ends = 0
         self._rests_until = 0.0  # it starts nothing, since its machine may be going
@@ -107,16 +109,19 @@ class Slots:
                     if len(runs) == 1:
                         next(iter(runs.values())).is_alone = False
                 runs[id] = run
-                if run.grant.timeout_s and not self._is_ticking:
-                    self._is_ticking = True
-                    self._limits.tick((), run.started_at)
-                    self._wake()
+                if run.grant.timeout_s:
+                    if not self._is_ticking:
+                        self._is_ticking = True
+                        self._limits.tick((), run.started_at)
+                        self._wake()
+                    self._limits.note_start(run)
                 self.ways.start(run)
 
     def stop(self, run: Run, end: Ended | None = None) -> None:
         """Hold the lock. What it gives from now on is ignored: it may catch the stop, and make up a score."""
         if not run.is_stopping:
             run.is_stopping, run.stopped_at = True, monotonic()
+            self._stopping.append(run)
             run.verdict = run.verdict or end or Ended(run.id, run.stopped_at, Happened.STOPPED)
             if end and end.trace:
                 end.trace = trace_of(end.trace, verdicts.stack_of(run), run.output.decode(errors="ignore"))
@@ -209,7 +214,7 @@ class Slots:
                 if not any(run.grant.timeout_s for run in runs):
                     self._is_ticking = False
                     self._limits.rest()
-            stopping = [run for run in runs if run.is_stopping]
+            stopping = self._stopping = [run for run in self._stopping if not run.has_ended]
             for run in stopping:
                 self.ways.unblock(run)
             self._leaky = [run for run in self._leaky if run.calls]

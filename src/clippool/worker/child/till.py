@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import select
 import socket
 import sys
 import tempfile
@@ -27,11 +28,14 @@ class Till:
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         self.socket.bind(socket_address(place))
         self.socket.setblocking(False)
-        self._has_warned = False
+        self._has_warned, self._poll = False, select.poll()
+        self._poll.register(self.socket, select.POLLIN)
         os.environ[ADDRESS] = f"{self._secret}:{place}"
 
     def collect(self, runs: Collection[Run]) -> None:
-        """Hold the journal's lock."""
+        """Hold the journal's lock. Each rollout's end calls this, and a read that fails costs far more."""
+        if not self._poll.poll(0):
+            return
         with suppress(OSError):
             while data := self.socket.recv(4096):
                 with suppress(msgspec.DecodeError):
