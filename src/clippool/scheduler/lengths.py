@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.scheduler import loads
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import BINS, BINS_AN_OCTAVE, LEAST_OCTAVE, OPEN
@@ -26,10 +27,17 @@ class Running(NamedTuple):
 
     @classmethod
     def of(cls, state: State) -> "Running":
+        ages_s = state.draws.age.take(rows := cls.timed(state))
+        if state.has_affinities:
+            ages_s = loads.own_ages_s(state, rows)
+            rows, ages_s = rows.compress(ages_s >= 0), ages_s.compress(ages_s >= 0)
+        return cls(rows, state.draws.worker[rows], state.group_rows(rows), ages_s, bins_of(ages_s))
+
+    @staticmethod
+    def timed(state: State) -> Array:
+        """Their rows, with those that `of` leaves out since they may be loading."""
         draws = state.draws
-        return cls.at(
-            state, where((draws.phase == OPEN) & (draws.told == Happened.STARTED.value) & ~draws.is_along)
-        )
+        return where((draws.phase == OPEN) & (draws.told == Happened.STARTED.value) & ~draws.is_along)
 
     @classmethod
     def at(cls, state: State, rows: Array) -> "Running":

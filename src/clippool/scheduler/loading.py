@@ -20,6 +20,8 @@ from clippool.scheduler import (
     goals,
     lengths,
     limits,
+    piles,
+    placing,
     records,
     runs,
     scores,
@@ -55,12 +57,14 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     jobs.id[job], jobs.saved[job], jobs.written[job] = loaded.id, 0, 0
     state.adds = jobs.serial[job] = (state.adds + 1) % 2**32
     without = loaded.without.union(spec.without_workers or ())
-    jobs.terms[job] = Terms(loaded.owner, spec.task_version, without)
+    needs = frozenset(spec.needs_by_group if spec.needs or spec.group_needs else ())
+    jobs.terms[job] = Terms(loaded.owner, spec.task_version, without, needs=needs)
     versions.load(state, job, loaded)
     state.must_match, jobs.is_over[job] = True, False
     _describe(state, job, loaded)
     jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
     jobs.watched_s[job] = loaded.watched_s
+    placing.describe(state, job, spec)
     limits.describe(state, job, loaded)
     backups.describe(state, job, loaded)
     seeding.describe(state, job, loaded)
@@ -70,6 +74,8 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     is_fresh[loaded.draws.array["rollout"]] = False
     begun = runs.split_off(loaded, is_fresh, jobs.per_shard.item(job))
     decks.begin(state, job, is_fresh)
+    if jobs.is_split[job]:
+        piles.begin(state, job)
     if spec.stop:
         jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded)
     if loaded.draws.rows:

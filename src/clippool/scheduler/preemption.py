@@ -29,7 +29,7 @@ def review(state: State, dealer: Dealer, waiting: Array, now: float) -> None:
             is_own & jobs.preempts & (jobs.priority == priority),
             is_own & (jobs.priority < priority),
         )
-        rows = Running.of(state).rows
+        rows = Running.timed(state)
         rows = rows.compress(
             is_lower.take(draws.job.take(rows)) & (draws.cause.take(rows) == 0)
         )  # or it has ended
