@@ -7,7 +7,6 @@ import pytest
 from tests.known_issues.test_bounds import known
 from tests.scheduler.evaluations import Evaluation
 from tests.scheduler.scripts import Script, result_of
-from tests.scheduler.test_evidence import fleet_of, zeros_from
 from tests.scheduler.test_first_draws import fleet
 from tests.scheduler.test_own_scores import weak_worker_beside
 from tests.scheduler.test_truth import runs_of
@@ -50,13 +49,6 @@ def test_a_weak_worker_is_convicted_within_48_shards_though_another_fails_some()
     world.submit(2000, min_coverage=0.9)
     world.until(lambda: world.convictions)
     assert sum(one.worker is world.workers[0] and not one.is_trial for one in world.starts) <= 48
-
-
-@known("the check for all teams waits for another team's job")
-def test_a_broken_shared_worker_is_convicted_for_the_team_whose_job_showed_it_and_then_for_all():
-    world = fleet_of([4] * 5, zeros_from(0), teams=[None, "red"], turn_s=0.2)
-    world.finish(world.submit(700, 1, "red"))
-    assert ("0", None) in world.verdicts
 
 
 @known("the correction for age weighs that draw a little over 1, and the count is rounded up")

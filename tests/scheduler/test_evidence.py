@@ -14,7 +14,7 @@ from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
 from clippool.protocol.reports.sources import Folds
 from clippool.protocol.reports.values import Reports
-from clippool.scheduler import checks, evidence, judge, lengths, ranks
+from clippool.scheduler import checks, evidence, judge, lengths, ranks, record_list
 from clippool.scheduler.trials import FIRST_REPLAY
 from tests.known_issues.scheduled import one_broken_of_few
 from tests.scheduler.evaluations import result_of
@@ -95,6 +95,7 @@ def test_a_large_fleets_jobs_are_weighed_a_few_at_a_time(monkeypatch):
 
     shares, real = [], evidence.weigh
     monkeypatch.setattr(judge, "RECORDS_A_TURN", 50)
+    monkeypatch.setattr(record_list, "CHUNK", 50)
     monkeypatch.setattr(evidence, "weigh", weigh)
     world = World(lambda held, random: Run(random.expovariate(1), (random.random() < 0.5,)))
     world.worker(8, "wrong", task=lambda held, random: Run(random.expovariate(1), (0,)))
@@ -325,6 +326,10 @@ def test_a_fleets_only_job_does_not_close_with_a_quick_broken_worker_that_ran_mu
 def test_most_small_jobs_of_a_new_fleet_of_three_close_without_its_broken_worker():
     runs = [one_broken_of_few(seed, 3, 30) for seed in range(10)]
     assert sum(covers for _, covers in runs) >= 8 and abs(statistics.fmean(bias for bias, _ in runs)) < 1
+
+
+def test_a_dozen_zeros_in_a_new_fleet_of_five_are_checked():
+    assert abs(statistics.fmean(one_broken_of_few(seed, 5, 30)[0] for seed in range(12))) < 0.4
 
 
 def test_a_quick_broken_worker_is_found_after_a_wave_that_took_all_the_others():
@@ -568,3 +573,40 @@ def test_a_check_runs_beside_its_jobs_last_draws_and_waits_for_no_late_replay(is
     world.run(12)
     assert replays_in(world) and not checks.are_suspects(world.scheduler._state).any()
     assert convicted(world) == [0] * is_broken and world.finish() < 31
+
+
+def test_a_broken_shared_worker_is_convicted_for_all_teams_by_one_teams_job():
+    world = fleet_of([4] * 5, zeros_from(0), teams=[None, "red"], turn_s=0.2)
+    world.finish(world.submit(700, 1, "red"))
+    assert ("0", None) in world.verdicts
+
+
+def test_a_job_that_waits_for_a_verdict_to_spread_goes_on_in_the_next_turn():
+    world = World(turn_s=0.01)
+    world.fleet(3)
+    for _ in range(5):
+        job, world.scheduler.judge.pauses = world.submit(2, 1), 1
+        world.until(lambda job=job: len(job.counted()) == 2)
+        world.run(world.random.random())
+        assert not job.over_at
+        world.scheduler.judge.pauses = 0
+        assert world.finish(job) < 0.12
+
+
+def test_records_come_back_once_each_with_the_rest_of_their_shard(monkeypatch):
+    monkeypatch.setattr(record_list, "MAX_UNSORTED", 100)
+    random, held, sizes = np.random.default_rng(0), record_list.RecordList(), np.array([0, 40, 10**6, 50_000])
+    records = np.zeros(3000, record_list.RECORD)
+    records["job"], records["worker"], records["score"] = *random.integers(1, 4, (2, 3000)), range(3000)
+    records["shard"] = random.integers(sizes[records["job"]] // 10)
+    records["bin"] = record_list.bin_of(records["job"], records["shard"], 10)
+    for piece in np.split(records, 100):
+        held.add(piece)
+    parts, is_last = [held.take(record_list.Part.of_jobs(np.arange(4) == 3, sizes))], False
+    assert sorted(parts[0]["score"]) == np.flatnonzero(records["job"] == 3).tolist()
+    while not is_last:
+        part, is_last = held.next_part(100)
+        parts.append(held.take(part))
+    shards = [set(one[["job", "shard"]].tolist()) for one in parts]
+    assert sorted(np.concatenate(parts)["score"]) == list(range(3000)) and len(parts) > 10
+    assert sum(map(len, shards)) == len(set.union(*shards)) and not len(held) and not len(held.workers())

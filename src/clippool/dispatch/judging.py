@@ -50,7 +50,10 @@ class Judging:
         try:
             await spreading
         finally:
-            self._judge.pauses -= 1
+            self._change(self._go_on)
+
+    def _go_on(self, _now: float) -> None:
+        self._judge.pauses -= 1
 
     async def _recall(self, job: str) -> None:
         try:
@@ -69,7 +72,7 @@ class Judging:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._read(), RESTORE_S)
         finally:
-            self._judge.pauses -= 1
+            self._change(self._go_on)
         if self._store_at is None:
             await self._read()
 

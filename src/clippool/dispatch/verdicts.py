@@ -227,20 +227,23 @@ class Verdicts:
         lenders = [name for name in live if not peers.heartbeats[name].waiting_for] or live
         return BorrowedLedger(peers, self._reducer.ports.random.choice(lenders))
 
-    async def spread(self, ruling: Ruling) -> None:
-        """Returns once no job can close against it. The map may be changing, so it tries for a while."""
+    async def spread(self, ruling: Ruling, *, must_obey: bool = True) -> None:
+        """Returns once no job can close against it. The map may be changing, so it tries for a while.
+
+        Unless they `must_obey`, jobs that are closing already are not waited for.
+        """
         give_up_at = self._now() + SLOW_TICK_S
-        while not await self._tell_all(ruling):
+        while not await self._tell_all(ruling, must_obey):
             if self._now() > give_up_at:
                 raise Unavailable(
                     f"the ruling on {ruling.worker} is stored, but open jobs may not know it yet"
                 )
             await asyncio.sleep(TICK_S)
 
-    async def _tell_all(self, ruling: Ruling) -> bool:
-        """Whether a quorum of one epoch obeys it in each partition."""
+    async def _tell_all(self, ruling: Ruling, must_obey: bool) -> bool:
+        """Whether a quorum of one epoch knows it in each partition."""
         peers, partition_map = self._peers, self._reducer.maps.current
-        message = _Exchange(self._rulings.digest, [ruling], must_obey=True)
+        message = _Exchange(self._rulings.digest, [ruling], must_obey)
         message.version = partition_map.version
         message.must_redo = bool(ruling.verdict and ruling.verdict.kind == "banned")
         body, votes = msgspec.msgpack.encode(message), Counter[int]()
@@ -262,7 +265,7 @@ class Verdicts:
             return asyncio.sleep(0)
         self._learn([ruling := _as_stored(ruling)])
         self._reducer.tasks.spawn(self._save(ruling))
-        return self.spread(ruling)
+        return self.spread(ruling, must_obey=False)
 
 
 def _as_stored(ruling: Ruling) -> Ruling:

@@ -21,7 +21,7 @@ from clippool.scheduler.tables import ACTIVE, JOB_MARKS, NO_LIMIT, UNREAD
 
 CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
 # The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
-SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 2.0  # the last is taken off for a worker with no record yet
+SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 4.0  # the last is taken off for a worker with no record yet
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
 MILD = 0.5  # the boldest tilt whose losses clear a suspect
 MATCHED_SETS = 32  # or has always scored just as its controls, as with honoured seeds. No bet loses on a tie

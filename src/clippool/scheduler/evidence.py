@@ -23,6 +23,7 @@ from clippool.scheduler import ranks, records
 from clippool.scheduler.columns import Array, are_first, distinct, where
 from clippool.scheduler.columns import ranks as places
 from clippool.scheduler.lengths import Running
+from clippool.scheduler.record_list import Part, bin_of
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import ACTIVE, MIN_WORKERS, OPEN, RESERVED, UNREAD
 
@@ -70,12 +71,11 @@ def note_old(state: State, running: Running) -> None:
     records.keep(state, rows[is_due & (draws.phase[rows] == OPEN)])
 
 
-def weigh(state: State, only: Array, now: float) -> tuple[int, list[Weighed]]:
-    """The jobs that are flagged. Returns how many records it read."""
+def weigh(state: State, only: Part, now: float) -> tuple[int, list[Weighed]]:
+    """Returns how many records it read. `now` is when old draws were last noted."""
     jobs, workers = state.jobs, state.workers
-    if not state.records:
+    if not state.records or not len(kept := state.records.take(only)):
         return 0, []
-    kept = state.records.take(only)
     job, worker = kept["job"].astype(np.intp), kept["worker"].astype(np.intp)
     is_valid = _are_current(state, kept)
     is_valid &= kept["is_first"] | ~_are_whole(state, job := job * is_valid, worker)
@@ -86,11 +86,12 @@ def weigh(state: State, only: Array, now: float) -> tuple[int, list[Weighed]]:
     is_ripe = has_ended.copy()
     if (is_valid > has_ended).any():
         ripe_s = state.groups.ripe_s.take(state.groups.first.take(job) + kept["group"], mode="clip")
-        clock_s = np.where(workers.fate > 0, now - workers.offset_s, workers.clock_s).take(worker)
+        clock_s = np.minimum(now - workers.offset_s, np.where(workers.fate > 0, np.inf, workers.clock_s))
+        clock_s = clock_s.take(worker)
         latest = np.minimum(clock_s - ripe_s * workers.slowness.take(worker), workers.weighed_to.take(worker))
         is_ripe |= ~is_run & (kept["began"] < latest)
         if is_run.any():
-            is_ripe |= is_run & _are_ripe_runs(state, kept)
+            is_ripe |= is_run & _are_ripe_runs(state, kept, only)
     at, units = _units(state, kept, where(is_valid & is_ripe))
     codes = np.array([one.code for one in state.eligibility.traits], object)
     kind, found = workers.kind.take(units.of["worker"]), list[Weighed]()
@@ -99,14 +100,6 @@ def weigh(state: State, only: Array, now: float) -> tuple[int, list[Weighed]]:
     is_valid[at] = False
     state.records.add(kept.compress(is_valid & ~has_ended | is_unread))
     return len(job), found
-
-
-def drop_weighed(state: State) -> None:
-    """After that, no record names a worker's row that `upkeep` may give back."""
-    kept = state.records.all()
-    state.records.replace(kept := kept.compress(_are_current(state, kept)))
-    state.workers.has_records[:] = False
-    state.workers.has_records[kept["worker"]] = True
 
 
 def _are_current(state: State, kept: Array) -> Array:
@@ -119,14 +112,13 @@ def _are_whole(state: State, job: Array, worker: Array) -> Array:
     return flags
 
 
-def _are_ripe_runs(state: State, kept: Array) -> Array:
+def _are_ripe_runs(state: State, kept: Array, only: Part) -> Array:
     draws, workers = state.draws, state.workers
     is_awaited = (workers.runs_shards & (workers.slowness == 1)).take(draws.worker) & (draws.phase == OPEN)
     rows = where(is_awaited | (draws.phase == RESERVED))
-    job, shard = (
-        draws.job.take(rows),
-        draws.rollout.take(rows) // state.jobs.per_shard.take(draws.job.take(rows)),
-    )
+    per_shard = state.jobs.per_shard.take(job := draws.job.take(rows))
+    is_taken = only.bins.take(bin_of(job, shard := draws.rollout.take(rows) // per_shard, per_shard))
+    rows, job, shard = (one.compress(is_taken) for one in (rows, job, shard))
     keys = np.append(kept["job"].clip(max=state.jobs.capacity - 1), job).astype(
         np.int64
     ) << _SHARD_BITS | np.append(kept["shard"], shard)

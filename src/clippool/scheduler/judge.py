@@ -23,6 +23,7 @@ from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.dealing import MISSED_S, are_present
 from clippool.scheduler.lengths import Running
 from clippool.scheduler.probation import FIRST_WAIT_S, Probation
+from clippool.scheduler.record_list import Part
 from clippool.scheduler.replays import exhibit_of
 from clippool.scheduler.silence import LEASE_S
 from clippool.scheduler.state import State
@@ -34,13 +35,13 @@ ALARMS, SOUND_TAIL = np.log([300, 3_000, 30_000]), 8  # a sound worker is past x
 MAX_PROBATIONS = 8  # at once
 MAX_PROBATION_CREDIT = 100  # replays that may be saved up. Probations earn theirs by units, and not by draws
 WEIGH_S_PER_RECORD = 1e-5
-RECORDS_A_TURN = 100_000  # a large fleet's jobs are weighed a few at a time, so that no turn is long
+RECORDS_A_TURN = 16_384  # a large fleet's records are weighed a few at a time, so that no turn is long
 
 
 class Judge:
     def __init__(self, state: State, now: float) -> None:
-        self._state, self._weigh_at = state, now
-        self._parts = self._parts_left = 0  # of the jobs, in this pass over them all
+        self._state, self._weigh_at, self._noted_at = state, now, now
+        self._has_passed = self._was_paused = False
         self.found: list[tuple[Subject, Verdict | None]] = []  # for the driver to take. None frees a worker
         self.pauses = 0  # while the driver has any, every job is held
         self.probations: dict[Subject, Probation] = {}
@@ -52,8 +53,12 @@ class Judge:
     def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         """All that hold. A barred worker gets no more draws, and those that it has are lost."""
         state, known = self._state, self._state.eligibility.verdicts
-        state.eligibility.set_verdicts([*verdicts, *filter(None, dict(self.found).values())])
-        holding = state.eligibility.verdicts
+        holding = {
+            (one.worker, one.team): one for one in [*verdicts, *filter(None, dict(self.found).values())]
+        }
+        if holding.keys() != known.keys():  # its own finding comes back to it, and that takes long
+            state.eligibility.set_verdicts(holding.values())
+        state.eligibility.verdicts = holding
         for subject in (known.keys() ^ holding.keys()) & state.accounts.rows.keys():
             state.accounts.clear(account := state.accounts.rows[subject])
             self.checks.end(account)
@@ -109,17 +114,14 @@ class Judge:
             self._state.eligibility.avoid(self.avoided, self._spared, are_present(self._state))
 
     def review(self, running: Running, now: float) -> bool:
-        """Returns whether it has finished a pass over every job."""
-        state = self._state
-        if is_due := now >= self._weigh_at:
-            evidence.note_old(state, running)
-            if not self._parts_left:
-                self._parts = self._parts_left = len(state.records) // RECORDS_A_TURN + 1
-            self._parts_left -= 1
-            part = np.arange(state.jobs.capacity) % self._parts == self._parts_left
-            self._weigh_at = now + WEIGH_S_PER_RECORD * self._weigh(part, now)
-        if is_due := is_due and not self._parts_left:
-            evidence.drop_weighed(state)
+        """Returns whether it has finished a pass over every record since the last review."""
+        state, self._noted_at = self._state, now
+        evidence.note_old(state, running)
+        self._weigh_next(now)
+        is_due, self._has_passed = self._has_passed, False
+        if is_due:
+            state.workers.has_records[:] = False
+            state.workers.has_records[state.records.workers()] = True
             state.accounts.trim(np.unique(state.workers.account))
             # These may close at a goal or a deadline. A fleet that is starting has workers that seem slow.
             hasty.name_unvouched(state, now > state.jobs.ends_at - state.jobs.deadline_s + LEASE_S)
@@ -132,17 +134,20 @@ class Judge:
     def hold(self, supply: Array, is_reviewed: bool, now: float) -> None:
         """Call it just before the journal is taken. `supply` is the dealer's."""
         state, jobs = self._state, self._state.jobs
+        if len(state.records) > RECORDS_A_TURN:
+            self._weigh_next(now)
         has_ended = (is_open := (jobs.stage == ACTIVE) & ~jobs.is_over) & (jobs.left == 0)
         if (is_new := has_ended & (jobs.weighed != jobs.serial)).any():
             jobs.weighed[is_new] = jobs.serial[is_new]
-            self._weigh(is_new, now)
+            self._weigh(Part.of_jobs(is_new, jobs.size), now)
             hasty.name_unvouched(state, is_new)
-        elif not is_reviewed:
+        elif not is_reviewed and self._was_paused <= bool(self.found or self.pauses):
             return
+        self._was_paused = bool(self.found or self.pauses)
         may_wait = is_open & (now < jobs.ends_at - jobs.deadline_s / 2)
         is_dealt = (supply > 0) & (jobs.busy > 0) if len(supply) == jobs.capacity else jobs.busy < 0
         has_work = totals(jobs.owner, is_dealt, len(state.eligibility.owners) + 1).take(jobs.owner) > 0
-        is_held = self.checks.hold(may_wait, has_work, now) | bool(self.found or self.pauses)
+        is_held = self.checks.hold(may_wait, has_work, now) | self._was_paused
         if (has_ended & has_work).any():
             is_held |= has_work & self._lack_evidence()
         if now < state.began_at + MISSED_S and np.count_nonzero(state.accounts.units) >= MIN_WORKERS:
@@ -150,10 +155,16 @@ class Judge:
             is_held |= jobs.was_begun & ((jobs.scored_at < state.began_at) | are_suspects(state).any())
         jobs.is_held[:] = is_held & may_wait & has_ended
 
-    def _weigh(self, only: Array, now: float) -> int:
+    def _weigh_next(self, now: float) -> None:
+        if now >= self._weigh_at:
+            part, is_last = self._state.records.next_part(RECORDS_A_TURN)
+            self._weigh_at = now + WEIGH_S_PER_RECORD * self._weigh(part, now)
+            self._has_passed |= is_last
+
+    def _weigh(self, only: Part, now: float) -> int:
         """It convicts the worst first, since a broken worker makes the others seem to err the other way."""
         accounts = self._state.accounts
-        count, weighed = evidence.weigh(self._state, only, now)
+        count, weighed = evidence.weigh(self._state, only, self._noted_at)
         self.checks.earn(sum(one.draws for one in weighed))
         units = sum(len(one.job) for one in weighed)
         self._probation_credit = min(self._probation_credit + BUDGET * units, MAX_PROBATION_CREDIT)
@@ -165,8 +176,17 @@ class Judge:
             page, bet = accounts.best(account)
             counts = Counter(one for one in shown if page in self._state.jobs.pages[one[0]])
             if counts and accounts.level[account] >= level(self._state):
-                self._convict(account, page, bet, *counts.most_common(1)[0][0], now)
+                job, group = counts.most_common(1)[0][0]
+                if not self._may_hold_for_all(account, job):
+                    self._convict(account, page, bet, job, group, now)
         return count
+
+    def _may_hold_for_all(self, account: int, job: int) -> bool:
+        """A verdict for one owner would stop the draws that are about to bring one for all of them."""
+        accounts, (name, scope) = self._state.accounts, self._state.accounts.subject[account]
+        whole, needed = accounts.rows.get((name, team_in(scope)), 0), level(self._state)
+        is_near = accounts.level[whole] >= needed / 2 and accounts.level[account] < 2 * needed
+        return bool(is_local(scope) and is_near and self._state.jobs.undealt[job])
 
     def _convict(self, account: int, page: int, bet: int, job: int, group: int, now: float) -> None:
         """A test tells only who differs, so it never takes half of the workers that a job invites."""

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from clippool.scheduler.columns import Array
-from clippool.scheduler.record_list import RECORD
+from clippool.scheduler.record_list import RECORD, bin_of
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import MIN_WORKERS
 
@@ -34,5 +34,7 @@ def keep(state: State, rows: Array, values: Array | None = None, is_summary: Arr
     records["began"], records["granted_at"] = draws.began.take(rows), draws.at.take(rows)
     records["worker"], records["group"] = draws.worker.take(rows), draws.group.take(rows)
     records["shard"] = draws.rollout.take(rows) // jobs.per_shard.take(job)
+    records["bin"] = bin_of(job, records["shard"], jobs.per_shard.take(job))
     records["is_first"] = draws.draw.take(rows) == 0
+    state.workers.has_records[draws.worker.take(rows)] = True
     state.records.add(records)

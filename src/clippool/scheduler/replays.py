@@ -102,9 +102,9 @@ class Replays:
         per_shard, form = jobs.per_shard.item(job), state.workers.info[worker].form
         is_whole = form == "list" or (form == "generator" and self.is_probation)  # as the bet's units were
         self._worker, self.size = worker, per_shard if is_whole else 1
-        count = min(
-            SETS_A_SLOT * state.workers.slots[worker], state.workers.slots[controls].sum() // CONTROLS
-        )
+        # While jobs have rollouts to deal, the controls keep half of their slots for those.
+        room = state.workers.slots[controls].sum() // (1 + bool(jobs.undealt.any()))
+        count = min(SETS_A_SLOT * state.workers.slots[worker], room // CONTROLS)
         count = MIN_BATCH if self.is_probation else min(max(count, MIN_BATCH // 2), MAX_BATCH)
         # A shard function reaches a rollout only through the earlier ones.
         firsts = np.array(self.exhibit.shards)[:, None] * per_shard
