@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from clippool.dispatch.port import SchedulingPort
 from clippool.dispatch.scheduling import Scheduling
+from clippool.dispatch.steering import Steering
 from clippool.ledger.partitions import MAP_KEY, pack_map, unpack_map
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
@@ -165,9 +166,11 @@ class World:
     def serve(self, process):
         """Give a new reducer its scheduler. A kind of schedule may put another in its place."""
         reducer = process.reducer
-        scheduling = reducer.scheduling = Scheduling(reducer, SchedulingPort(reducer))
+        scheduling = reducer.scheduling = Scheduling(reducer, port := SchedulingPort(reducer))
         reducer.reading = JobReader(reducer, scheduling.fleet)  # in place of the routes
-        routes = worker_routes(scheduling, reducer, Access(reducer))
+        routes = worker_routes(
+            scheduling, reducer, Access(reducer), Steering(reducer, port, scheduling).drains
+        )
         self.routes[reducer] = {route.pattern: route.handler for route in routes}
 
     def trace(self, text):
