@@ -1,4 +1,4 @@
-"""The records that await weighing. A large fleet has millions, so they are in bins, and taken a few at a time.
+"""The records that await weighing. A large fleet has millions, so they lie in bins, to be taken in parts.
 
 A job's records are in one bin, or in one for each `CHUNK` of its rollouts. A shard's are never parted.
 """
