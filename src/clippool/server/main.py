@@ -142,7 +142,7 @@ def _services(reducer: Reducer, settings: ReducerSettings) -> tuple[Router, Flee
     Record(reducer, port.scheduler_of, router.auth.is_team)
     router.add(
         [
-            *metrics.routes(reducer, (router.arriving, router.unread)),
+            *metrics.routes(reducer, (router.arriving, router.unread), steered),
             *openapi.routes(router),
             *dashboard.routes(),
         ]

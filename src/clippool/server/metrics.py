@@ -14,15 +14,19 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from clippool import __version__
+from clippool.dispatch.steering import Steering
 from clippool.model.codec import decode_extra
 from clippool.model.errors import Unavailable
 from clippool.model.shardset import ShardSet
+from clippool.model.steering import Queue
 from clippool.protocol.placement.partitions import node_of
 from clippool.protocol.reports.values import Closed, Decision
 from clippool.reducer import contained
 from clippool.reducer.process import Reducer
+from clippool.scheduler.census import Asked
 from clippool.server.buffers import Buffers
 from clippool.server.routing import Request, Response, Route
+from clippool.server.steering import teams_of
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 DURATION_BUCKETS_S = (0.1, 1, 10, 60, 300, 1800, 3600, 6 * 3600, 86_400)
@@ -176,12 +180,37 @@ class _Merged(Collector):
         yield from merged.values()
 
 
+class _Fleet(Collector):
+    """Of the tasks that this node leads. So each task is on one node, and a sum over nodes is the fleet's."""
+
+    def __init__(self, queue: Queue) -> None:
+        self._queue = queue
+
+    def collect(self) -> Iterator[Metric]:
+        labels = "task", "version", "need", "state"
+        rollouts = GaugeMetricFamily("clippool_fleet_rollouts", "Of open jobs", labels=labels)
+        slots = GaugeMetricFamily(
+            "clippool_fleet_slots", "That workers have, or jobs could use", labels=labels
+        )
+        for one in self._queue.pools:
+            for family, state, value in (
+                (rollouts, "queued", one.queued),
+                (rollouts, "running", one.running),
+                (slots, "free", one.free_slots),
+                (slots, "total", one.total_slots),
+                (slots, "wanted", one.wanted_slots),
+            ):
+                family.add_metric([one.task, one.version, one.need, state], value)
+        yield from (rollouts, slots)
+        yield GaugeMetricFamily("clippool_fleet_partial", "1 if a task may be left out", self._queue.partial)
+
+
 def _plain(metric: Metric) -> _Family:
     samples = [(s.name, s.labels, float(s.value)) for s in metric.samples if not s.name.endswith("_created")]
     return _Family(metric.name, metric.documentation, metric.type, samples)
 
 
-def routes(reducer: Reducer, buffers: Sequence[Buffers]) -> list[Route]:
+def routes(reducer: Reducer, buffers: Sequence[Buffers], steering: Steering) -> list[Route]:
     peers, registry = reducer.peers, CollectorRegistry()
     registry.register(_State(reducer, buffers))
     ProcessCollector(registry=registry)
@@ -198,10 +227,14 @@ def routes(reducer: Reducer, buffers: Sequence[Buffers]) -> list[Route]:
         except Unavailable:
             return []
 
-    async def scrape(_: Request) -> Response:
+    async def scrape(request: Request) -> Response:
         names = [name for name in peers.everyone if node_of(name) == node_of(reducer.name)]
-        by_reducer = dict(zip(names, await asyncio.gather(*map(families_of, names)), strict=True))
-        return Response(generate_latest(_Merged(by_reducer)), content_type=CONTENT_TYPE)
+        queue, families = await asyncio.gather(
+            steering.queue(Asked(teams_of(request.caller), limit=0), names),
+            asyncio.gather(*map(families_of, names)),
+        )
+        merged = _Merged(dict(zip(names, families, strict=True)))
+        return Response(generate_latest(merged) + generate_latest(_Fleet(queue)), content_type=CONTENT_TYPE)
 
     peers.handle_extension("metrics", own_families)
     return [Route("GET", "/metrics", "read", scrape)]
