@@ -37,6 +37,7 @@ if TYPE_CHECKING:
     )
     from clippool.model.job import Result
     from clippool.model.no_result import Cancelled, Incomplete
+    from clippool.model.preparing import loads
     from clippool.model.provenance import EVERY_ROLLOUT, LostDraw
     from clippool.model.shard import Rollout, Shard, rollout
     from clippool.model.shardset import ShardSet
@@ -74,6 +75,7 @@ __all__ = [
     "compare_figures",
     "figures",
     "gate",
+    "loads",
     "plan",
     "pool",
     "rank",
@@ -91,6 +93,7 @@ _HOMES = {
     **dict.fromkeys(["EVERY_ROLLOUT", "LostDraw"], "model.provenance"),
     "Result": "model.job",
     **dict.fromkeys(["Rollout", "Shard", "rollout"], "model.shard"),
+    "loads": "model.preparing",
     "ShardSet": "model.shardset",
     "pool": "pooling",
     "spend": "model.spend",

@@ -1,5 +1,6 @@
 """A task of lm-evaluation-harness as a function for `clippool worker`. Needs `pip install lm-eval`."""
 
+import gc
 import hashlib
 import json
 import math
@@ -19,6 +20,7 @@ from lm_eval.tasks import TaskManager
 
 from clippool.model import datasets
 from clippool.model.errors import Invalid
+from clippool.model.placing import as_affinity
 from clippool.model.preparing import Preparing, setting_up
 from clippool.model.samples import FIRST_FILTER
 from clippool.model.shard import InOrder, Shard
@@ -38,6 +40,8 @@ class ShardFunction(Preparing):
     `load_model` makes an `lm_eval.api.model.LM` from the name that a job gives. `metrics` are by default all
     that every task averages, and `filter_name` is each task's first. `options` go to `lm_eval.evaluate`.
     """
+
+    is_in_place = True  # a new process would take longer to load the harness than many a model takes
 
     def __init__(
         self,
@@ -135,6 +139,7 @@ class ShardFunction(Preparing):
             },
             "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
             "params": params,
+            "affinity": as_affinity(model),
         }
         if len(sizes) == 1 and max(sizes) > 1 and not all(map(self._is_accuracy, self._metrics)):
             fields["weighting"] = "shards"  # or else a shard with a large score would weigh less
@@ -169,6 +174,7 @@ class ShardFunction(Preparing):
         self._check(params)
         if (model := params["model"]) not in self._loaded:
             self._loaded.clear()  # first, since two may not fit in memory
+            gc.collect()
             self._loaded[model] = self._load_model(model)
 
     def __call__(self, shard: Shard) -> list[Scores]:

@@ -1,36 +1,65 @@
-"""An Inspect worker lets go of the models of jobs that have ended."""
+"""An Inspect worker lets go of each checkpoint before it loads the next."""
 
 import asyncio
-import gc
-import weakref
+import os
+from pathlib import Path
 
 import pytest
+from inspect_ai import Task
+from inspect_ai.dataset import Sample
 from inspect_ai.model import modelapi
 from inspect_ai.model._providers.mockllm import MockLLM
+from inspect_ai.scorer import includes
 
-from clippool.inspect import functions
-from tests.harnesses.test_inspect_options import once_ready, planned, task_with
+from clippool.inspect import RolloutFunction, ShardFunction
+from tests.worker.crew import REPOSITORY
+from tests.worker.parts.rig import rig_of
 
 pytestmark = pytest.mark.integration
-
-loaded = weakref.WeakSet()
 
 
 @modelapi("checkpoint")
 class Checkpoint(MockLLM):
-    def __init__(self, *arguments, **keywords):
-        super().__init__(*arguments, **keywords)
-        loaded.add(self)
+    def __init__(self, model_name, *arguments, **keywords):
+        super().__init__(model_name, *arguments, **keywords)
+        with open("loads", "a") as loads:
+            print(os.getpid(), model_name, file=loads)
 
 
-def test_a_model_that_is_no_longer_used_goes_when_another_is_loaded(monkeypatch):
-    monkeypatch.setattr(functions, "UNUSED_S", 0)
-    function = planned(task_with)
+def quiz():
+    return Task([Sample("Say something", target="output", id=1)], scorer=includes(), name="quiz")
+
+
+by_rollout, by_shard = RolloutFunction(quiz), ShardFunction(quiz)
+
+
+@pytest.mark.parametrize(
+    ("model", "options", "affinity"),
+    [
+        ("hf/step-100", {}, "hf/step-100"),
+        ("checkpoint/1", {"temperature": 0.5}, '["checkpoint/1", {"temperature": 0.5}]'),
+        ("openai/gpt-4o", {}, None),
+        ("mockllm/model", {}, None),
+    ],
+)
+def test_a_job_has_an_affinity_unless_a_server_runs_its_model(model, options, affinity):
+    assert by_rollout.spec(model, **options).get("affinity") == affinity
+
+
+@pytest.mark.parametrize("function", ["by_rollout", "by_shard"])
+def test_each_model_has_a_process_of_its_own_and_nothing_is_handed_back(function, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY))
+    specs = [globals()[function].spec(f"checkpoint/{number}") for number in (1, 1, 2)]
 
     async def scenario():
-        for number in 1, 2, 3, 4, 5, 1:
-            assert await once_ready(function, f"checkpoint/{number}") == {"grader": 1}
+        async with rig_of(f"from {__name__} import {function} as run", 1) as rig:
+            for spec in specs:
+                rows = rig.add(
+                    params=spec["params"], affinity=spec["affinity"], metrics=tuple(spec["metrics"])
+                )
+                assert await rig.ended(rows) == ["SCORED"], rows[0].trace
 
     asyncio.run(scenario())
-    gc.collect()
-    assert len(loaded) <= 2
+    loads = [line.split() for line in dict.fromkeys(Path("loads").read_text().splitlines())]
+    assert [model for _, model in loads] == ["1", "2"] and loads[0][0] != loads[1][0]

@@ -1,10 +1,9 @@
 """Inspect tasks as functions for `clippool worker`."""
 
 import asyncio
-import gc
 import json
+import re
 import time
-from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, nullcontext, suppress
 from functools import partial
@@ -14,8 +13,7 @@ from inspect_ai import Task
 from inspect_ai._eval.task.images import capture_task_input_media, materialize_sample_input
 from inspect_ai.dataset import MemoryDataset
 from inspect_ai.log._samples import ActiveSample
-from inspect_ai.model import GenerateConfig, Model, get_model
-from inspect_ai.model._model import _models as memoized_models
+from inspect_ai.model import GenerateConfig, get_model
 
 from clippool.analysis.asked import PARAM as QUESTIONS
 from clippool.formats import Rules
@@ -28,14 +26,19 @@ from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.inspect.turns import Turns, one_of
 from clippool.model.errors import Invalid, NotReady
-from clippool.model.limits import MAX_REST_S
-from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up
+from clippool.model.placing import as_affinity
+from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up, with_loader
 from clippool.model.scores import Score
 from clippool.model.shard import Rollout, Shard, rollout
 from clippool.model.stages import UNHEARD, Stages, TellsStages, of_caller
 
 BUSY_RETRY_S = 5
-UNUSED_S = 5  # a model that has run nothing for this long goes when another is loaded
+# Inspect's providers that call a server, and so load nothing into a worker. A team's own may load anything.
+_SERVED = re.compile(
+    "(anthropic|azureai|bedrock|cloudflare|deepseek|fireworks|google|grok|groq|hf-inference-providers|"
+    "litellm-proxy|llama-cpp-python|meta|mistral|mockllm|moonshot|none|ollama|openai|openai-api|"
+    "openai-api-completions|openrouter|perplexity|sagemaker|sambanova|together)/"
+)
 _HIDES_DRAWS = "would hide lost draws. The job's max_attempts retries a rollout"
 _GENERATION = frozenset(GenerateConfig.model_fields)
 # These say where a worker sends its API key and what code it loads, so a job sets them only if allowed to.
@@ -66,7 +69,6 @@ class _Suite(Preparing):
         self._of_making = self.options.copy()
         self.options.pop("task_args", None)
         self._tasks: dict[str, tuple[Maker, Plan]] = {}  # `cached_property` would wait for a load that hangs
-        self._models: dict[str, Model] = {}  # by `_model_key`
 
     @property
     def tasks(self) -> dict[str, tuple[Maker, Plan]]:
@@ -139,6 +141,8 @@ class _Suite(Preparing):
             of_run = {key: value for key, value in params.items() if key not in (*FINGERPRINTS, QUESTIONS)}
             params = old_params | of_run | plan.added_to(old_params)
         fields = plan.spec(epochs) | {"params": params}
+        if not _SERVED.match(model) and "model_base_url" not in self._of_model | options:
+            fields["affinity"] = as_affinity(_model_key(params) if options else model)
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
 
@@ -165,7 +169,6 @@ class _Suite(Preparing):
         base_url, arguments = options.get("model_base_url"), options.get("model_args") or {}
         model = get_model(params["model"], config=config, base_url=base_url, **arguments)
         task = plan.with_only(maker.task_for(model, key := _model_key(params)), ids)
-        self._models[key] = model
         samples = [maker.as_made_for(key, sample) for sample in task.dataset]
         task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
         task.model, task.config = model, task.config.merge(config)
@@ -195,8 +198,7 @@ class _Rollouts(_Suite):
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
         self._turns: dict[object, Turns] = {}
         self._places: dict[object, asyncio.Semaphore] = {}
-        self._running = Counter[str]()  # by model
-        self._used_at: dict[str, float] = {}
+        self._running = 0
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
         _check_runs_singly(*self._named(keywords.get("task")))
@@ -204,7 +206,7 @@ class _Rollouts(_Suite):
 
     @property
     def _is_busy(self) -> bool:
-        return bool(self._running.total() or self._feeder.is_busy or self._preparing)
+        return bool(self._running or self._feeder.is_busy or self._preparing)
 
     @rollout
     async def run(self, one: Rollout, stages: Stages = UNHEARD) -> Scores:
@@ -221,32 +223,13 @@ class _Rollouts(_Suite):
             self._wait_for_load(one)
             if not self._preparing:
                 self._patience.note_start(one.job, time.monotonic())
-                self._unload_unused()
                 self._preparing = asyncio.create_task(self._prepare_for(one))
             raise NotReady(PREPARING_RETRY_S)
-        self._running[key := _model_key(one.params)] += 1
+        self._running += 1
         try:
             return await self._run(one, stages)
         finally:
-            self._running[key] -= 1
-            self._used_at[key] = time.monotonic()
-
-    def _unload_unused(self) -> None:
-        """A model is only let go of, and not closed, since a grader may share it."""
-        before = time.monotonic() - UNUSED_S
-        unused = {key for key, at in self._used_at.items() if at < before and not self._running[key]}
-        for key in unused:
-            del self._used_at[key], self._running[key]
-            for name in [name for name, one in list(memoized_models.items()) if one is self._models.get(key)]:
-                del memoized_models[name]
-            self._models.pop(key, None)
-            for name, (maker, _) in self._tasks.items():
-                maker.forget(key)
-                for task in name, None:
-                    self._turns.pop((task, key), None)
-                    self._places.pop((task, key), None)
-        if unused:
-            gc.collect()
+            self._running -= 1
 
     def _wait_for_load(self, one: Rollout) -> None:
         if self._preparing and self._patience.has_run_out(one.job, time.monotonic()):
@@ -258,8 +241,6 @@ class _Rollouts(_Suite):
             await asyncio.to_thread(self.prepare, one.params)
         except Exception as error:
             self._errors[one.job] = error
-        else:  # it is kept until its job, which may be resting, has asked again
-            self._used_at[_model_key(one.params)] = time.monotonic() + 2 * MAX_REST_S
         self._patience.note_end()
         self._preparing = None
 
@@ -350,7 +331,7 @@ class RolloutFunction(partial[Any], TellsStages):
         rollouts = _Rollouts(task, **keywords)
         self = super().__new__(cls, _Rollouts.run, rollouts)
         self.spec, self.specs = rollouts.spec, rollouts.specs
-        return self
+        return with_loader(self, rollouts.loader)
 
 
 class ShardFunction(_Suite, TellsStages):

@@ -11,7 +11,16 @@ from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Invalid, TooLarge
 from clippool.model.ranges import shard_set
 from clippool.model.report import why_invalid
-from clippool.model.spec import FORMAT, PLAN_FORMAT, Metric, Name, Spec, check_job_id, check_value_range
+from clippool.model.spec import (
+    FORMAT,
+    PLACING_FORMAT,
+    PLAN_FORMAT,
+    Metric,
+    Name,
+    Spec,
+    check_job_id,
+    check_value_range,
+)
 from clippool.model.stop import Goal
 
 # These fields define what a report measures, so a job must share them with its `from_job`.
@@ -100,6 +109,8 @@ class Submission(NamedTuple):
         )
         if accepted_in_format == 1 and self.given.get("close") is None:
             asked = msgspec.structs.replace(asked, close="auto")
+        if accepted_in_format < PLACING_FORMAT:  # a connector now gives the same job an affinity
+            asked = msgspec.structs.replace(asked, affinity=None)
         if accepted_in_format < PLAN_FORMAT and asked.most_rollouts == known.most_rollouts:
             asked = msgspec.structs.replace(asked, **{name: getattr(known, name) for name in _ROLLOUT_FIELDS})
         if differing := differences(asked, known, Spec.__struct_fields__):

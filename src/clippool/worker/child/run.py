@@ -11,7 +11,7 @@ from time import monotonic
 from typing import Any, cast
 
 from clippool.model.limits import MAX_ESTIMATE
-from clippool.model.preparing import setting_up
+from clippool.model.preparing import loader_of, setting_up
 from clippool.model.shard import Rollout, is_rollout_function
 from clippool.model.spending import Amounts, added
 from clippool.model.stages import STAGES, Stages, TellsStages
@@ -37,6 +37,7 @@ class Job:
         self.brief, self.function, self.cleanup_s = brief, function, cleanup_s_of(brief)
         self.is_shard = not is_rollout_function(function)
         self.spent: Amounts = {}  # in this process
+        self.loader = loader_of(function) if brief.affinity else None
         self.is_async = inspect.iscoroutinefunction(function)
         # A harness runs all its rollouts under tasks of its own, so the context does not say whose code runs.
         self.is_harness = isinstance(function, TellsStages)
@@ -117,7 +118,7 @@ class Run(Stages):
         try:
             self.call: Callable[[], Any] = self._prepared()
         except Exception as error:
-            self.call = partial(_raise_in_set_up, error)
+            self.call = partial(raise_in_set_up, error)
 
     def _prepared(self) -> Callable[[], Any]:
         grant, job, brief = self.grant, self.job, self.job.brief
@@ -180,6 +181,6 @@ class Run(Stages):
                 self.journal.write(Decided(end, False))
 
 
-def _raise_in_set_up(error: Exception) -> None:
+def raise_in_set_up(error: BaseException) -> None:
     with setting_up():
         raise error

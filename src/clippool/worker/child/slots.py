@@ -20,6 +20,7 @@ from clippool.worker.child.calls import Calls
 from clippool.worker.child.health import Health
 from clippool.worker.child.journal import Journal
 from clippool.worker.child.limits import TICK_S, Limits
+from clippool.worker.child.loading import Loading
 from clippool.worker.child.loop import SharedLoop
 from clippool.worker.child.offspring import end_commands, is_doubtful
 from clippool.worker.child.output import flush_lines, mend_output
@@ -48,6 +49,7 @@ class Slots:
         self._limits = Limits(self._shared, self._calls)
         is_inline = concurrency == 1 and not all(map(inspect.iscoroutinefunction, functions.values()))
         self.ways = Ways(self._shared, self._calls, self._finish, is_inline)
+        self._loading = Loading(self._journal, lambda: self.ways.soon(self._fill))
         self._jobs: dict[int, Job] = {}
         self._waiting: dict[int, Run] = {}
         self._order: list[tuple[int, int]] = []  # a heap of the waiting grants, with stale entries
@@ -97,10 +99,13 @@ class Slots:
             self.ways.soon(self._fill)
 
     def _fill(self) -> None:
-        runs = self.runs
+        runs, unloaded = self.runs, []
         with self._lock:
             while self._order and len(runs) < self._slots and not self._rests_until:
                 if not (run := self._waiting.pop(id := heapq.heappop(self._order)[1], None)):
+                    continue
+                if (loader := run.job.loader) and not self._loading.may_start(run, loader):
+                    unloaded.append(run)
                     continue
                 run.started_at = monotonic()
                 self._journal.write(Started(id, run.started_at))
@@ -116,6 +121,9 @@ class Slots:
                         self._wake()
                     self._limits.note_start(run)
                 self.ways.start(run)
+            for run in unloaded:
+                self._waiting[run.id] = run
+                heapq.heappush(self._order, (-run.grant.urgency, run.id))
 
     def stop(self, run: Run, end: Ended | None = None) -> None:
         """Hold the lock. What it gives from now on is ignored: it may catch the stop, and make up a score."""
