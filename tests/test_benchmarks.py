@@ -22,6 +22,7 @@ FIGURE = re.compile(r"\d\.\d|\d%|\d µs|': \d")
 # Each is run as its docstring says: NAME.py as a script, and NAME as a module. The value is its arguments.
 COMPUTING = {
     "awkward": "1 0 preemption",
+    "budgets": "2 40",
     "calibration": "honest setups --trials 8 --shards 30 --seed 0 --processes 1",
     "scheduler_draws": "small 1 0 cost",
     "scheduler_evidence": "power 1 0 'half, in one job of 32 shards of 100'",

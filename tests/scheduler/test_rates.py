@@ -11,6 +11,7 @@ from clippool.dispatch.loans import GATHER_S, UNLIMITED, Keeper, Loan
 from clippool.model.causes import Cause
 from clippool.scheduler.limits import Starts
 from clippool.wire.fleet import Happened
+from tests.scheduler.agents import Agents, coin
 from tests.scheduler.fleet import Run
 from tests.scheduler.scripts import unscored
 from tests.scheduler.test_limits import Limited, about
@@ -98,6 +99,26 @@ def test_grants_that_wait_behind_other_rollouts_do_not_start_in_a_burst():
     assert np.count_nonzero((times > 8) & (times < 12)) < 20, "they did not have to wait"
     assert most_within(times, 0.2) <= 20 * 0.5 and most_within(times, 1) <= 20 * 1.4 + 1
     assert np.count_nonzero((times > 1) & (times < 6)) > 0.9 * 5 * 20
+
+
+def test_a_fleet_that_is_full_of_long_rollouts_slows_a_rate_but_does_not_starve_it():
+    """Each grant waits for a slot, and only a second's worth may."""
+    world = limited([16] * 100, about(8), per_s=20, turn_s=0.1)
+    world.submit(100_000)
+    job = world.run_to(12).submit(1000, limits=("x",))
+    times = start_times(world.run_to(35), job)
+    assert np.count_nonzero(times > 15) > 0.5 * 20 * 20 and most_within(times, 1) <= 20 * 1.4 + 1
+
+
+@pytest.mark.parametrize("form", ["generator", "list"])
+def test_the_rollouts_of_shard_functions_keep_to_a_rate_on_average(form):
+    world = Agents([8] * 2, form, coin(0.1, 0.1), turn_s=0.05)
+    world.submit(200, 10, limits=("x",))
+    for _ in range(200):
+        owed = world.scheduler.limit_uses(world.now)["x"].starts
+        world.scheduler.allow("x", UNLIMITED, world.now + 2, world.now, 20, 2 * (owed.permits < owed.wanted))
+        world.run(0.1)
+    assert 0.9 * 20 * 20 <= world.rollouts <= 20 * 20 + 5 * 10
 
 
 @pytest.mark.parametrize("per_s", [0.5, 30])
