@@ -12,7 +12,7 @@ import numpy as np
 
 from clippool.model.fleet import Subject
 from clippool.model.scopes import is_local, may_testify, owner_in, team_in
-from clippool.scheduler import ranks
+from clippool.scheduler import placing, ranks
 from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.dealing import are_present
 from clippool.scheduler.replays import CONTROLS, Replays, exhibit_of
@@ -134,7 +134,9 @@ class Checks:
         if account not in self._checks and self._credit > 0 and (is_fit > is_free).any():
             job = where(is_fit)[jobs.size[is_fit].argmax()].item()
             spec, metric = jobs.spec[job], jobs.pages[job].tolist().index(page)
-            exhibit = exhibit_of(state, job, state.random.choice(spec.group_index()))
+            exhibit = exhibit_of(
+                state, job, state.random.choice(spec.group_index()[placing.shards_for(state, job, worker)])
+            )
             replays = Replays(exhibit, spec, jobs.terms[job].owner, metric, scope, False)
             if len(replays.controls(state, job, worker)) >= CONTROLS:
                 way, token = ranks.WAYS[bet], jobs.token.item(job)

@@ -215,8 +215,13 @@ def _credit(state: State, units: _Units, credited: Array, now: float) -> list[We
 
 
 def _thinned(state: State, of: Array) -> Array:
-    """The places of the units that are kept, at random. A job needs three workers."""
+    """The places of the units that are kept, at random. Each set of a job's needs takes three workers."""
     job = of["job"].astype(np.int64)
+    if state.has_split_jobs:
+        needs = np.unique(
+            state.groups.needs.take(state.groups.first.take(job) + of["group"]), return_inverse=True
+        )[1]
+        job = np.unique(job << 32 | needs, return_inverse=True)[1]
     keys, whose, counts = np.unique(
         job << 32 | state.workers.account.take(of["worker"]), return_inverse=True, return_counts=True
     )

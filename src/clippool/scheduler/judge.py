@@ -17,7 +17,7 @@ import numpy as np
 from clippool.model.fleet import Subject, Verdict
 from clippool.model.scopes import is_local, owner_in, team_in
 from clippool.model.spec import Spec
-from clippool.scheduler import evidence, hasty, ranks
+from clippool.scheduler import evidence, hasty, placing, ranks
 from clippool.scheduler.checks import BUDGET, MIN_SHIFT, RECORD_UNITS, Checks, are_suspects, level, worker_of
 from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.dealing import MISSED_S, are_present
@@ -194,6 +194,7 @@ class Judge:
         (name, scope), spec, workers = accounts.subject[account], state.jobs.spec[job], state.workers
         accounts.clear(account)
         invited = are_present(state) & eligibility.invited(job, state.jobs.terms[job].versions)[workers.kind]
+        invited &= placing.meet_needs(state, slice(None), job, group)
         left = invited & eligibility.allowed[workers.kind, state.jobs.audience[job]]
         left &= workers.account != accounts.rows.get((name, team_in(scope)), 0)
         if 2 * np.count_nonzero(left) <= np.count_nonzero(invited):
