@@ -136,7 +136,7 @@ async def time_reads(folder):
         "label of the oldest job": {"labels": {"run": "job-000000000"}},
         "status that none has": {"status": "incomplete"},
         "owner": {"owner": "team-3"},
-        "worker of the oldest jobs": {"worker": 5},
+        "worker of the oldest jobs": {"workers": [5]},
         "part of a name, everywhere": {"text": "777"},
         "part of a name, nowhere": {"text": "refusals"},
     }

@@ -1,15 +1,22 @@
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
-from clippool.model.spec import key_of
+from clippool.model.fleet import WorkerList, WorkerStatus
+from clippool.model.report import packed
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
+from clippool.model.tokens import Caller
 from clippool.protocol.consensus.state import Unarchived
 from clippool.protocol.register import Proposal
 from clippool.protocol.reports.values import Search
 from clippool.reducer import listing
-from tests.reducer.staging import finish, run, submit, until
+from clippool.server.access import Access
+from clippool.storage import results
+from tests.reducer.staging import as_assigned, finish, run, submit, until
 from tests.reducer.test_blobs import most_calls_at_one_instant
 from tests.reducer.test_generations import Team
 
@@ -62,4 +69,34 @@ def test_a_page_of_jobs_with_many_labels_is_decoded_and_encoded_between_other_wo
         assert await listing.page_json(page) == to_json(page)
         assert max(one() for one in most) <= 6
 
+    run(scenario)
+
+
+@pytest.mark.parametrize("limit", [3, 500])
+def test_the_jobs_of_many_workers_are_found_with_one_reading_of_each(limit, monkeypatch):
+    """Worker n is in the first n + 1 jobs, and one more is in none."""
+
+    async def scenario(world):
+        for at, job_id in enumerate(JOBS):
+            submission = Submission.of(Spec(shards=len(JOBS) - at, deadline_s=600, task="t:run"))
+            await world.call(lambda one, own=(job_id, submission): one.jobs.submit(*own), "n1/0")
+            for shard in range(len(JOBS) - at):
+                row = packed().pack(key_of(job_id), shard, 0, 0, 0, 0, 0.5, math.inf, 1)
+                saved = f"w{at + shard}", row, ()
+                await world.call(lambda one, own=saved: as_assigned(one, one.ingest.save(*own)), "n1/0")
+            await world.call(lambda one, own=job_id: one.jobs.wait(own, 1), "n1/0")
+        await asyncio.sleep(5)
+        keys = [key_of(f"w{at}") for at in range(len(JOBS) + 1)]
+        read.clear()
+        found = await world.call(lambda one: one.listing.counting(Search(limit, workers=keys)), "n0/0")
+        expected = [JOBS[at::-1][:limit] for at in range(len(JOBS))]
+        assert found == (dict(zip(keys, [*expected, []], strict=True)), False)
+        assert 0 < len(read) <= 3 * (len(JOBS) + 1)
+        banned = WorkerStatus(name="w1", task=None, standing="banned", closed_jobs=["job-1", "another's"])
+        caller, fleet = Caller(frozenset(["read"]), "red"), WorkerList([banned], False)
+        seen = await world.call(lambda one: Access(one).workers(caller, fleet), "n0/0")
+        assert [one.closed_jobs for one in seen.workers] == [["job-1"]] and not seen.partial
+
+    read, real = [], results.listed_closed
+    monkeypatch.setattr(results, "listed_closed", lambda *facts: read.append(facts) or real(*facts))
     run(scenario)

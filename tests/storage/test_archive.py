@@ -68,7 +68,7 @@ def expected(search, numbers):
             and search.status in (None, summary["status"])
             and search.owner in (None, summary["owner"])
             and (search.text or "").upper() in summary["id"].upper()
-            and search.worker in (None, *reports.names)
+            and (search.workers is None or reports.names.keys() & search.workers)
             and (search.since_ms or 0) <= at < (search.until_ms or 10**9)
             and (at, key) < (search.before or (10**9, 0))
         ):
@@ -90,7 +90,7 @@ def test_a_search_finds_what_a_plain_filter_does():
                 "status": rng.choice(["final", "incomplete", "cancelled"]),
                 "owner": "ann",
                 "text": rng.choice(["jOB-1", "7", "nothing"]),
-                "worker": key_of(rng.randrange(10)),
+                "workers": [key_of(rng.randrange(10)), key_of(other % 20)],
                 "since_ms": 1000 + rng.randrange(100),
                 "until_ms": 1100 + rng.randrange(100),
                 "before": (job(other)[1].accepted_ms, key_of(other)),

@@ -1,6 +1,5 @@
 """What scheduling uses of its reducer. Any call that waits may raise `Unavailable`, and is safe to repeat."""
 
-import asyncio
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, Protocol
 
@@ -24,7 +23,6 @@ from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
 
 STORE_PREFIX = "scheduling/"
-LISTINGS_AT_ONCE = 32
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -114,18 +112,12 @@ class SchedulingPort:
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
         """By worker: the final jobs with a task, accepted since then, that counted a report of that worker.
 
-        Newest first. The search may stop after a thousand jobs or so.
+        Newest first. The search stops after a page of jobs for each.
         """
-
-        async def jobs_of(worker: str) -> list[str]:
-            search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, worker=key_of(worker))
-            return [job.id for job in (await self._reducer.listing.page(search)).jobs]
-
-        found = dict[str, list[str]]()
-        for start in range(0, len(workers), LISTINGS_AT_ONCE):
-            some = workers[start : start + LISTINGS_AT_ONCE]
-            found |= zip(some, await asyncio.gather(*map(jobs_of, some)), strict=True)
-        return found
+        keys = list(map(key_of, workers))
+        search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, workers=keys)
+        found, _ = await self._reducer.listing.counting(search)
+        return {worker: found[key] for worker, key in zip(workers, keys, strict=True)}
 
     async def limits(self, *, is_fresh: bool) -> dict[str, Limit | None]:
         """Each named limit, or None if it has been removed."""

@@ -10,7 +10,7 @@ from clippool.model.codec import to_json
 from clippool.protocol.admission.pacing import Admission
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.outcome import running, summary_of
-from clippool.protocol.job.search import matches_closed, matches_open
+from clippool.protocol.job.search import counted_among, listed_closed, matches_closed, matches_open
 from clippool.protocol.messages import (
     Busy,
     Decide,
@@ -185,7 +185,7 @@ class Answers:
         if find.version > self._replica.map.version:
             return None
         partitions = [partition for partition, epoch in enumerate(epochs) if epoch <= find.version]
-        listed, entries = list[Listed](), dict[int, Entry]()
+        listed, entries, counted = list[Listed](), dict[int, Entry](), dict[int, list[int]]()
         for number, key in enumerate(list(self._state.jobs), 1):
             if not number % SWEPT_JOBS:  # a job that closes meanwhile is found below
                 await asyncio.sleep(0)
@@ -196,19 +196,21 @@ class Answers:
             accepted = job.register.accepted.value if job.register.accepted else None
             if epochs[partition_of(key)] <= find.version:
                 if isinstance(accepted, Closed) and matches_closed(search, key, accepted, amended):
+                    counted[key] = counted_among(search, accepted.workers)
                     if job.entry:
                         entries[key] = job.entry
                     else:  # from a backup
                         summary = replace(accepted.summary, status="running")
-                        listed.append(Listed(accepted.accepted_ms, key, to_json(summary)))
+                        listed.append(Listed(accepted.accepted_ms, key, to_json(summary), counted[key]))
                 elif isinstance(entry := job.entry or accepted, Entry) and matches_open(
                     search, key, entry, amended
                 ):
                     entries[key] = entry
         for key in heapq.nlargest(search.limit, entries, key=lambda key: (entries[key].accepted_ms, key)):
-            listed.append(Listed(entries[key].accepted_ms, key, to_json(summary_of(running(entries[key])))))
+            summary = summary_of(running(entries[key]))
+            listed.append(Listed(entries[key].accepted_ms, key, to_json(summary), counted.get(key, [])))
         listed += [
-            Listed(one.closed.accepted_ms, key, one.closed.summary_json)
+            listed_closed(search, key, one.closed)
             for key, one in self._state.unarchived.items()
             if matches_closed(search, key, one.closed, amended)
         ]

@@ -34,6 +34,27 @@ class JobLister:
 
     async def page(self, search: Search) -> JobPage:
         """The page is `partial` unless a quorum of every partition has answered."""
+        return (await self._page(search))[0]
+
+    async def counting(self, search: Search) -> tuple[dict[int, list[str]], bool]:
+        """For each of the search's `workers`, up to `limit` jobs. Also returns whether that is partial.
+
+        A worker of a large fleet is in most jobs, so all are sought at once, and no job is read for each.
+        """
+        found, is_partial = {worker: list[str]() for worker in search.workers or ()}, False
+        while wanted := [worker for worker, ids in found.items() if len(ids) < search.limit]:
+            page, counted, last = await self._page(replace(search, workers=wanted))
+            is_partial |= page.partial
+            for job in page.jobs:
+                for worker in counted[job.id]:
+                    found[worker].append(job.id)
+            if not last:
+                break
+            search = replace(search, before=(last.accepted_ms, last.key))
+        return {worker: ids[: search.limit] for worker, ids in found.items()}, is_partial
+
+    async def _page(self, search: Search) -> tuple[JobPage, dict[str, list[int]], Listed | None]:
+        """Also returns the search's workers that each job counted, and the last job if more follow."""
         partition_map = self._maps.current
         if not partition_map.version:
             raise Unavailable("this node is waiting for the partition map")
@@ -86,7 +107,8 @@ class JobLister:
         if not has_lease and any(job.labels for job in jobs):
             jobs, is_partial = [job for job in jobs if not job.labels], True
         cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
-        return JobPage(jobs, cursor, partial=is_partial)
+        counted = {job.id: one.workers for one, (job, _) in zip(readable, current, strict=True) if job}
+        return JobPage(jobs, cursor, partial=is_partial), counted, shown[-1] if cursor else None
 
     async def _current(self, listed: Listed, summary: JobSummary) -> tuple[JobSummary | None, bool]:
         """The job as a quorum has it, and whether that is certain. A listed submit may have lost a race."""

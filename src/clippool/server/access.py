@@ -67,36 +67,44 @@ class Access:
 
     async def page(self, caller: Caller, search: Search) -> JobPage:
         """Without the ledger, the page is `partial`, and has no other team's job."""
+        search, is_partial = await self._narrowed(caller, search)
+        page = await self._listing.page(search)
+        return replace(page, partial=page.partial or is_partial)
+
+    async def _narrowed(self, caller: Caller, search: Search) -> tuple[Search, bool]:
+        """To the jobs that the caller may read. Also returns whether that leaves out some."""
         if caller.reads_all or search.owner in (teams := caller.reads_as):
-            return await self._listing.page(search)
+            return search, False
         try:
             changed = await self._changes.get(teams, partial(read_shared, self._store, [*teams, EVERY_TEAM]))
         except Unavailable:
-            return replace(await self._listing.page(replace(search, reader=Reader(teams))), partial=True)
-        return await self._listing.page(replace(search, reader=Reader(teams, changed)))
+            return replace(search, reader=Reader(teams)), True
+        return replace(search, reader=Reader(teams, changed)), False
+
+    async def _readable_jobs(self, caller: Caller, workers: list[int]) -> tuple[dict[int, list[str]], bool]:
+        """As `JobLister.counting`."""
+        with suppress(Unavailable):
+            search = Search(MAX_PAGE_JOBS, status="final", workers=workers)
+            search, lacks_shared = await self._narrowed(caller, search)
+            found, is_partial = await self._listing.counting(search)
+            return found, is_partial or lacks_shared
+        return {}, True
 
     async def workers(self, caller: Caller, fleet: WorkerList) -> WorkerList:
         """The workers that may run the caller's jobs, with nothing that they have from other teams' jobs."""
         if caller.reads_all:
             return fleet
-        shown, is_partial = [], fleet.partial
-        for worker in fleet.workers:
-            if not may_see_worker(caller.reads_as, worker.team):
-                continue
+        seen, shown = [one for one in fleet.workers if may_see_worker(caller.reads_as, one.team)], []
+        counted = [key_of(one.name) for one in seen if one.closed_jobs]
+        readable, is_partial = await self._readable_jobs(caller, counted) if counted else ({}, False)
+        is_partial |= fleet.partial
+        for worker in seen:
             reason, closed_jobs = worker.reason, worker.closed_jobs
             if worker.team not in caller.reads_as and worker.standing in ("convicted", "probation"):
                 reason = "its scores were unlike other workers'"  # the verdict names a metric of some job
             if closed_jobs:
-                page = JobPage([], None, partial=True)
-                with suppress(Unavailable):
-                    page = await self.page(
-                        caller, Search(MAX_PAGE_JOBS, status="final", worker=key_of(worker.name))
-                    )
-                readable = {job.id for job in page.jobs}
-                closed_jobs, is_partial = (
-                    [one for one in closed_jobs if one in readable],
-                    is_partial or page.partial,
-                )
+                own = set(readable.get(key_of(worker.name), ()))
+                closed_jobs = [one for one in closed_jobs if one in own]
             shown.append(replace(worker, reason=reason, closed_jobs=closed_jobs))
         gone = [one for one in fleet.gone if may_see_worker(caller.reads_as, one.team)]
         names = {one.name for one in (*shown, *gone)}

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
 from clippool.protocol.job.amendments import Amendments
-from clippool.protocol.job.search import matches_closed
+from clippool.protocol.job.search import listed_closed, matches_closed
 from clippool.protocol.reports.values import Closed, Listed, Search, Unreadable
 from clippool.storage.encoding import packings, unpack_closed
 from clippool.storage.folder import verified, with_checksum
@@ -215,7 +215,7 @@ class Results:
         table = self.store.table(number)
         keys, times = table["key"], table["tag"]
         wanted = (times >= since) & ((times < before[0]) | ((times == before[0]) & (keys < before[1])))
-        filtered = search.labels or search.status or search.owner or search.text or search.worker is not None
+        filtered = search.labels or search.status or search.owner or search.text or search.workers
         if (filtered or search.reader or search.from_job) and wanted.any():
             relabelled = np.isin(keys, np.array(amended.relabelled_with(search.labels), np.uint64))
             wanted &= (terms := self.terms(number, table)).candidates(search)[: len(table)] | relabelled
@@ -233,7 +233,7 @@ class Results:
             if record:
                 closed = unpack_closed(record.payload)
                 if matches_closed(search, key, closed, amended):
-                    yield Listed(closed.accepted_ms, key, closed.summary_json)
+                    yield listed_closed(search, key, closed)
                     count += 1
                     if count == search.limit:
                         return

@@ -59,8 +59,9 @@ class Terms(msgspec.Struct, frozen=True):
         found = np.ones(self.jobs, bool)
         for term in _terms(search.status, search.owner, search.labels, search.from_job):
             found &= self._having(term)
-        if search.worker is not None:
-            groups = _column(self.worker_groups)[_column(self.workers) == search.worker & 0xFFFFFFFF]
+        if search.workers is not None:
+            wanted = np.array(search.workers, np.uint64).astype(np.uint32)
+            groups = _column(self.worker_groups)[np.isin(_column(self.workers), wanted)]
             found &= np.isin(np.arange(self.jobs) // WORKER_GROUP_JOBS, groups)
         if search.text and found.any():
             text = search.text.lower().encode()

@@ -5,7 +5,7 @@ import numpy as np
 
 from clippool.model.sharing import may_read
 from clippool.protocol.job.amendments import Amendments
-from clippool.protocol.reports.values import Closed, Entry, Reader, Search
+from clippool.protocol.reports.values import Closed, Entry, Listed, Reader, Search
 
 
 class Searchable(msgspec.Struct, frozen=True, gc=False):
@@ -29,6 +29,19 @@ def is_readable(reader: Reader | None, key: int, accepted_ms: int, job: Searchab
     return reader.changed is not None and reader.changed.get((accepted_ms, key), by_spec)
 
 
+def counted_among(search: Search, workers: bytes) -> list[int]:
+    """The search's workers that are among a closed job's."""
+    if not search.workers:
+        return []
+    wanted = np.array(search.workers, np.uint64)
+    found: list[int] = wanted[np.isin(wanted, np.frombuffer(workers, np.uint64))].tolist()
+    return found
+
+
+def listed_closed(search: Search, key: int, closed: Closed) -> Listed:
+    return Listed(closed.accepted_ms, key, closed.summary_json, counted_among(search, closed.workers))
+
+
 def _matches(
     search: Search, key: int, accepted_ms: int, job: Searchable, workers: bytes, amended: Amendments
 ) -> bool:
@@ -42,7 +55,7 @@ def _matches(
         and is_readable(search.reader, key, accepted_ms, job)
         and search.from_job in (None, job.from_job)
         and search.labels.items() <= (amended.labels_of((accepted_ms, key), job.labels) or {}).items()
-        and (search.worker is None or np.uint64(search.worker) in np.frombuffer(workers, np.uint64))
+        and (search.workers is None or bool(counted_among(search, workers)))
     )
 
 

@@ -331,7 +331,7 @@ class Search(msgspec.Struct, frozen=True):
     until_ms: int | None = None  # exclusive
     text: str | None = None  # part of the id, in either case
     owner: str | None = None
-    worker: int | None = None  # the key of a worker whose reports the job counted
+    workers: list[int] | None = None  # the keys of workers, of which the job counted at least one
     reader: Reader | None = None
     from_job: str | None = None
 
@@ -340,6 +340,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True):
     accepted_ms: int
     key: int
     summary_json: bytes
+    workers: list[int] = []  # those of its `Search` that it counted
 
 
 class Unreadable(Exception):
