@@ -55,3 +55,16 @@ async def test_no_step_copies_the_rows_of_other_workers_rollouts(world):
             assert job.redos[0].workers == [V.name] and job.table.draws.first_scores().sum() == ROLLOUTS - 3
             assert job.table.draws.completion().is_complete.sum() == ROLLOUTS - 3
     assert max(taken) == 2
+
+
+@scenario
+async def test_reducers_with_many_open_jobs_ask_for_no_burst_of_redos(world):
+    leaders = [await Leader(world, f"job{at}").submit(shards=1) for at in range(verdicts.FEW_JOBS + 1)]
+    for leader in leaders:
+        await leader.write(scores([0], runner=V))
+    await convict(world)
+    await asyncio.sleep(verdicts.REDO_EVERY_S / 2)
+    assert sum(any(one.redos for one in leader.holders().values()) for leader in leaders) <= len(
+        world.processes
+    )
+    await until(lambda: all(one.redos for leader in leaders[:9] for one in leader.holders().values()))

@@ -15,6 +15,7 @@ from clippool.model.spec import Metric
 from clippool.protocol.reports.sources import Folds
 from clippool.protocol.reports.values import Reports
 from clippool.scheduler import checks, evidence, judge, lengths, ranks, record_list
+from clippool.scheduler.tables import JOB_MARKS
 from clippool.scheduler.trials import FIRST_REPLAY
 from tests.known_issues.scheduled import one_broken_of_few
 from tests.scheduler.evaluations import result_of
@@ -610,3 +611,20 @@ def test_records_come_back_once_each_with_the_rest_of_their_shard(monkeypatch):
     shards = [set(one[["job", "shard"]].tolist()) for one in parts]
     assert sorted(np.concatenate(parts)["score"]) == list(range(3000)) and len(parts) > 10
     assert sum(map(len, shards)) == len(set.union(*shards)) and not len(held) and not len(held.workers())
+
+
+def test_a_job_waits_for_its_suspect_though_a_later_job_has_taken_its_marks():
+    world = with_a_stored_suspect(lambda worker, _, random: (random.random() < 0.5, 2 if worker else 1))
+    job = world.submit(10, 4, max_running=40)
+    world.run(1.6)
+    for _ in range(JOB_MARKS):
+        world.submit(1, 1, owner="other", without_workers=["0"])
+    assert not replays_in(world) and world.finish(job) and replays_in(world)
+
+
+def test_a_job_waits_for_a_suspect_that_is_a_large_share_of_the_workers_of_its_affinity():
+    world = with_a_stored_suspect(lambda _, __, random: (random.random() < 0.5, 1), 16)
+    world.submit(30, 6, affinity="model", max_running=180)
+    world.until(lambda: len(world.starts) == 180)
+    world.worker(4000, "6")
+    assert not replays_in(world) and world.finish() and replays_in(world)

@@ -31,6 +31,7 @@ OBEY_S = 2.0  # how long a reducer may take to redo its open jobs, before a ban 
 # the first few, a reducer asks for one at a time, the smallest first. None can close without its redo, and
 # one redo serves all verdicts so far, so there is no haste unless an operator waits. See journal/5362.
 FIRST_REDOS, REDO_EVERY_S, HASTY_REDO_EVERY_S = 8, 1.0, 0.1
+FEW_JOBS = 50  # with more, all reducers' first few would stall that leader. So each begins at a random time
 CHECKED_AT_ONCE = 50
 
 logger = logging.getLogger(__name__)
@@ -159,6 +160,9 @@ class Verdicts:
     async def _enforce_in_turn(self) -> None:
         """A job is checked again after each of its redos, which may have been for an earlier ruling."""
         checked, asked, jobs = 0, 0, self._reducer.state.jobs
+        if len(self._unchecked) > FEW_JOBS:
+            asked = FIRST_REDOS
+            await self._rest(self._reducer.ports.random.random() * REDO_EVERY_S)
         while self._unchecked:
             key = next(iter(self._unchecked))
             asked += (has_asked := self._enforce(key))
@@ -166,13 +170,13 @@ class Verdicts:
             if key in jobs and jobs[key].notes.redos:
                 self._unchecked[key] = None
             if self._unchecked and has_asked and asked >= FIRST_REDOS:
-                await self._rest()
+                await self._rest(REDO_EVERY_S)
             elif self._unchecked and (checked := checked + 1) >= min(CHECKED_AT_ONCE, len(self._unchecked)):
                 checked = 0
                 await asyncio.sleep(TICK_S)
 
-    async def _rest(self) -> None:
-        until = self._now() + REDO_EVERY_S
+    async def _rest(self, rest_s: float) -> None:
+        until = self._now() + rest_s
         await asyncio.sleep(HASTY_REDO_EVERY_S)
         while self._hasty_until < self._now() < until:
             await asyncio.sleep(HASTY_REDO_EVERY_S)

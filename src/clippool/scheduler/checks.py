@@ -109,16 +109,18 @@ class Checks:
         worker, allowed = worker_of(state, (name, scope)), state.eligibility.allowed
         slots = totals(workers.kind, workers.slots * are_present(state), len(allowed)) @ allowed
         share = workers.slots[worker] / np.maximum(slots, 1).take(jobs.audience)
+        if len(own := where(may_wait & (jobs.affinity > 0))):  # only some of those workers ran these
+            slots = (workers.slots @ workers.has_scored).take(own % JOB_MARKS)
+            share[own] = np.maximum(
+                share[own], workers.slots[worker] / np.maximum(slots, workers.slots[worker] + 1)
+            )
         shift = abs(ranks.TILTS[bet]) if bet < len(ranks.TILTS) else 1
         is_moved: Array = may_wait & (
             share * shift * np.sqrt(jobs.size / accounts.unit[account]) >= MIN_SHIFT
         )
         is_moved &= allowed[workers.kind[worker], jobs.audience]
-        is_moved &= (
-            workers.has_scored[worker, np.arange(jobs.capacity) % JOB_MARKS]
-            | jobs.was_begun
-            | (jobs.generation > 0)
-        )
+        if jobs.capacity <= JOB_MARKS:  # or a later job may have cleared its marks
+            is_moved &= workers.has_scored[worker, : jobs.capacity] | jobs.was_begun | (jobs.generation > 0)
         is_moved &= (jobs.pages == page).any(1)
         if is_local(scope):
             is_moved &= jobs.owner == state.eligibility.owners.get(owner_in(scope), -1)

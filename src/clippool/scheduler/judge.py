@@ -223,14 +223,15 @@ class Judge:
         if len(own) < MIN_WORKERS:
             return np.zeros(jobs.capacity, bool)
         pages = np.unique(jobs.pages[jobs.pages >= 0])
-        is_high = accounts.evidence[own][:, pages].min(2).max((1, 2), initial=0)[:, None] > ALARMS
         expected, slots = len(own) * SOUND_TAIL / np.exp(ALARMS), state.workers.slots[are_present(state)]
+        high = where(accounts.level.take(own) > ALARMS[0])
+        is_high = accounts.evidence[own[high]][:, pages].min(2).max((1, 2), initial=0)[:, None] > ALARMS
         is_alarming = is_high.sum(0) > np.maximum(
             expected + 3 * expected**0.5 + 0.5, ALARMING_SHARE * len(own)
         )
         # For each worker that stands out, about as many again have yet to.
         share, units = (
-            2 * (slots @ is_high * is_alarming).max() / slots.sum(),
+            2 * (slots[high] @ is_high * is_alarming).max() / slots.sum(),
             jobs.size / accounts.unit[own].mean(),
         )
         is_moved = share * ALARMING_SHIFT * np.sqrt(units) >= MIN_SHIFT
