@@ -50,6 +50,24 @@ def test_a_queue_is_counted_with_no_worker_and_then_by_version_and_need():
     assert pools(world) == expected
 
 
+def test_groups_count_under_their_own_needs_and_workers_under_all_that_they_have():
+    world, groups = World(held), {"text": ((0, 9),), "vision": ((10, 12),), "video": ((13, 14),)}
+    for _ in range(2):
+        world.submit(15, 2, groups=groups, group_needs={"vision": ("gpu",), "video": ("gpu",)})
+    world.submit(1, 1, groups={"all": ((0, 0),)}, group_needs={"all": ("tpu",)})
+    world.worker(4), world.worker(2, has=("unasked",))
+    world.run(3)
+    assert pools(world) == {
+        ("", ""): (34, 6, 40, 0, 4),
+        ("", "unasked"): (0, 0, 0, 0, 2),
+        ("", "gpu"): (20, 0, 20, 0, 0),
+        ("", "tpu"): (1, 0, 1, 0, 0),
+    }
+    world.worker(100, has=("gpu",))
+    world.run(3)
+    assert pools(world)["", "gpu"] == (0, 20, 20, 46, 100) and pools(world)["", ""][:2] == (0, 40)
+
+
 def test_jobs_want_only_the_slots_that_their_limits_let_them_use():
     world = World(held)
     world.submit(50, 2, max_running=3, task_version="own")

@@ -1,6 +1,7 @@
 """What is queued and what runs, as one reader may see it. No step runs Python for each job or draw."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -11,9 +12,12 @@ from clippool.model.tokens import may_see_worker
 from clippool.scheduler import limits
 from clippool.scheduler.columns import Array, before, grouped, totals, where
 from clippool.scheduler.dealing import are_present, are_sound
+from clippool.scheduler.eligibility import key_of_needs
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, OPEN, TRIAL
+from clippool.scheduler.tables import ACTIVE, LISTED, OPEN, QUEUED, RESERVED, TRIAL
 from clippool.wire.fleet import Happened
+
+_IS_LEFT = np.isin(np.arange(256), (QUEUED, LISTED, OPEN, RESERVED))  # by phase
 
 
 class Asked(NamedTuple):
@@ -61,11 +65,36 @@ def _first(keys: Array, count: int) -> Array:
     return grouped(at, keys.take(at))
 
 
-def _classes(keys: Array, rows: Array, *values: Array) -> Iterable[tuple[int, ...]]:
-    """For each key among these rows: one of its rows, and its sum of each of the values."""
-    _, firsts, place = np.unique(keys.take(rows), True, True)
-    sums = (totals(place, one.take(rows), len(firsts)).tolist() for one in values)
-    return zip(rows.take(firsts).tolist(), *sums, strict=True)
+def _classes(keys: Array, *values: Array) -> Iterable[tuple[int, ...]]:
+    """For each key: one of its places, and its sum of each of the values."""
+    _, firsts, place = np.unique(keys, True, True)
+    return zip(firsts.tolist(), *(totals(place, one, len(firsts)).tolist() for one in values), strict=True)
+
+
+def _parts(
+    state: State, are_shown: Array, is_running: Array, queued: Array, running: Array
+) -> Sequence[Array]:
+    """By job and set of needs: the job, that key, the queued and running draws, and the wanted slots."""
+    jobs, draws, piles, groups = state.jobs, state.draws, state.piles, state.groups
+    whole, wanted = where(are_shown & ~jobs.is_split), wanted_slots(state)
+    parts = (
+        whole,
+        groups.needs.take(groups.first.take(whole)),
+        *(one.take(whole) for one in (queued, running, wanted)),
+    )
+    if not len(split := where(are_split := are_shown & jobs.is_split)):
+        return parts
+    own, job = piles.rows_of(split), split.repeat(piles.size.take(split))
+    needs, rows = piles.needs.take(own), groups.rows_of(split)
+    keys, pile = needs ^ job.astype(np.uint64), np.zeros(groups.capacity, np.intp)
+    of_groups = groups.needs.take(rows) ^ split.repeat(groups.size.take(split)).astype(np.uint64)
+    pile[rows] = (order := keys.argsort()).take(keys.searchsorted(of_groups, sorter=order))
+    rows = where(are_split.take(draws.job) & _IS_LEFT.take(draws.phase))
+    place = pile.take(state.group_rows(rows))
+    left = np.fromiter(map(len, piles.items.take(own)), np.intp) + np.bincount(place, minlength=len(own))
+    begun = totals(place, is_running.take(rows), len(own))
+    shares = -(-wanted.take(job) * left // np.maximum(jobs.left.take(job), 1))
+    return list(map(np.concatenate, zip(parts, (job, needs, left - begun, begun, shares), strict=True)))
 
 
 def wanted_slots(state: State) -> Array:
@@ -97,18 +126,23 @@ def queue(state: State, task: str, asked: Asked, tokens: Iterable[int]) -> Queue
     is_running = have_started(state) & (state.draws.phase == OPEN)
     running = np.bincount(state.draws.job.compress(is_running), minlength=jobs.capacity)
     queued, are_shown = np.maximum(jobs.left - running, 0), _readable_jobs(state, asked) & ~jobs.is_replay
-    for job, *sums in _classes(jobs.audience, where(are_shown), queued, running, wanted_slots(state)):
-        one = pool(jobs.spec[job].task_version, jobs.spec[job].needs)
+    job, needs, *counts = _parts(state, are_shown, is_running, queued, running)
+    for at, *sums in _classes(needs ^ jobs.audience.take(job).astype(np.uint64), *counts):
+        terms = jobs.terms[job[at]]
+        one = pool(terms.version, next((own for own in terms.needs if key_of_needs(own) == needs[at]), ()))
         one.queued, one.running = one.queued + sums[0], one.running + sums[1]
         one.wanted_slots += sums[2]
 
-    slots = workers.slots * are_present(state)
+    own, verdicts = where(_readable_workers(state, asked)), state.eligibility.verdicts
+    is_barred = [
+        (one.name, None) in verdicts or (one.name, one.team) in verdicts for one in state.eligibility.traits
+    ]
+    slots = workers.slots * (are_present(state) & ~np.take(is_barred, workers.kind))
     free = np.maximum(slots - workers.busy, 0) * are_sound(state)
-    for worker, *sums in _classes(workers.kind, where(_readable_workers(state, asked)), free, slots):
-        info, verdicts = workers.info[worker], state.eligibility.verdicts
-        one = pool(info.task_version, info.has)
-        if not ((info.name, None) in verdicts or (info.name, info.team) in verdicts):
-            one.free_slots, one.total_slots = one.free_slots + sums[0], one.total_slots + sums[1]
+    offers = list(map(attrgetter("task_version", "has"), workers.info.take(own)))
+    for at, *sums in _classes(np.fromiter(map(hash, offers), np.int64), free.take(own), slots.take(own)):
+        one = pool(*offers[at])
+        one.free_slots, one.total_slots = one.free_slots + sums[0], one.total_slots + sums[1]
 
     rows = where(are_shown if asked.jobs is None else are_shown & _named(state, tokens))
     first = rows.take(_first(jobs.accepted_ms.take(rows) - (jobs.priority.take(rows) << 42), asked.limit))

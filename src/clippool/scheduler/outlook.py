@@ -168,7 +168,7 @@ class _Forecast:
         state, jobs, job = self._state, self._state.jobs, self._job
         dealt_s = span_s = error_s = 0.0
         if (count := self._queued[job] / self._together[job]) > 0:
-            pools = [(self._slots, self._overlap)]
+            pools = [self._own_pool()]
             for limit in filter(None, jobs.limits[job].tolist()):
                 if self._now < state.limits.full_at[limit] + limits.FULL_S:
                     are_under = (jobs.limits == limit).any(1) & (jobs.stage == ACTIVE)
@@ -194,6 +194,25 @@ class _Forecast:
         ):
             raise _CannotTell("it depends on a few rollouts that may run far longer than the others")
         return float(dealt_s), tail_s, mean_s
+
+    def _own_pool(self) -> tuple[float, Array]:
+        """The slots that serve it, and each job's share in them."""
+        state, jobs, workers, job = self._state, self._state.jobs, self._state.workers, self._job
+        if jobs.is_split[job]:
+            needs = state.piles.needs.take(state.piles.rows_of(np.array([job])))
+            if not state.eligibility.meet(workers.kind[self._are_able][:, None], needs).all():
+                raise _CannotTell("its groups wait for different workers")
+        key, waiting = (
+            jobs.affinity[job],
+            jobs.affinity[(self._queued * self._overlap > 0) & (jobs.affinity > 0)],
+        )
+        if not key or (waiting == key).all():
+            return self._slots, self._overlap
+        # While other affinities wait for a worker, no more come to this one.
+        slots = float(workers.slots @ (self._are_able & (workers.affinity == key)))
+        if not slots or np.isin(waiting, workers.affinity).all():
+            raise _CannotTell("it depends on when workers load its affinity")
+        return slots, self._overlap * (jobs.affinity == key)
 
     def _dealing(self, slots: float, share: Array) -> tuple[float, float, float]:
         """On these slots, with this share of each job: its time, that of its own part, and the error."""

@@ -158,7 +158,7 @@ class Replays:
         room, before = limits.room(state).item(self.job), self._granted
         room = max(room, self.is_probation and not state.jobs.busy[self.job])
         for worker, first in self._waiting[:room]:
-            if state.workers.is_linked[worker]:
+            if state.workers.is_linked[worker] and not state.drains.among(np.array([worker])).item():
                 number = trials.FIRST_REPLAY + int(state.random.integers(trials.FIRST_TRIAL // 4))
                 trials.grant(state, self.job, worker, first + np.arange(self.size), number, now)
                 self._granted += self.size
