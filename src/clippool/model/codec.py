@@ -31,7 +31,7 @@ def json_ranges(shards: ShardSet) -> Iterator[bytes]:
 
 def decode_extra(kind: type, value: Any) -> Any:
     if kind is ShardSet:
-        return value if isinstance(value, ShardSet) else ShardSet(value)
+        return value if isinstance(value, ShardSet) else ShardSet.compact(value)
     raise NotImplementedError
 
 

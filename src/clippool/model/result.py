@@ -58,7 +58,7 @@ class Doubt(msgspec.Struct, frozen=True):
     above: float
 
 
-class GroupResult(msgspec.Struct, frozen=True, kw_only=True):
+class GroupResult(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """One group of shards. With nothing counted, it has no estimate."""
 
     estimate: float | None = None

@@ -1,7 +1,9 @@
 """A set of shard ids, held as sorted inclusive ranges."""
 
+from array import array
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence, Set
+from contextlib import suppress
 from itertools import chain
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +12,7 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 FEW_SHARDS = 64  # a loop over so few is quicker than the calls to numpy
+_NO_ENDS = array("q")
 
 
 class ShardSet(Set[int]):
@@ -19,11 +22,21 @@ class ShardSet(Set[int]):
     [[1, 3], [7, 7]]
     """
 
-    __slots__ = ("_edges", "_ranges")
+    __slots__ = ("_edges", "_flat", "_ranges")
 
     def __init__(self, ranges: Iterable[Sequence[int]] = ()) -> None:
         self._ranges: list[Sequence[int]] | None = list(ranges)
         self._edges: Any = None  # the ranges as an array of (first, last); a large set may have only this
+        self._flat = _NO_ENDS  # or only their ends in turn, which need no numpy
+
+    @classmethod
+    def compact(cls, ranges: Any) -> "ShardSet":
+        """With no list for each of many ranges, since the garbage collector would keep visiting those."""
+        made = cls(ranges)
+        with suppress(TypeError, OverflowError):
+            if made.range_count > FEW_SHARDS and set(map(len, ranges)) == {2}:
+                made._flat, made._ranges = array("q", chain.from_iterable(ranges)), None
+        return made
 
     @classmethod
     def of_edges(cls, edges: "NDArray[Any]") -> "ShardSet":
@@ -34,7 +47,7 @@ class ShardSet(Set[int]):
     @property
     def ranges(self) -> list[Sequence[int]]:
         if self._ranges is None:
-            self._ranges = self._edges.tolist()
+            self._ranges = self.some_ranges(0, self.range_count)
         return self._ranges
 
     @property
@@ -49,11 +62,18 @@ class ShardSet(Set[int]):
 
     @property
     def range_count(self) -> int:
-        return len(self._edges if self._ranges is None else self._ranges)
+        if self._ranges is not None:
+            return len(self._ranges)
+        return len(self._flat) // 2 or len(self._edges)
 
     def some_ranges(self, start: int, end: int) -> list[Sequence[int]]:
         """`ranges[start:end]`, without making the rest."""
-        return self._edges[start:end].tolist() if self._ranges is None else self._ranges[start:end]
+        if self._ranges is not None:
+            return self._ranges[start:end]
+        edges = (
+            memoryview(self._flat).cast("B").cast("q", (self.range_count, 2)) if self._flat else self._edges
+        )
+        return edges[start:end].tolist()
 
     @classmethod
     def of(cls, shards: Iterable[int]) -> "ShardSet":
@@ -101,7 +121,7 @@ class ShardSet(Set[int]):
         return ShardSet([first, last] for first, last in zip(starts, ends, strict=True) if first <= last)
 
     def __contains__(self, shard: Any) -> bool:
-        ranges = self._edges if self._ranges is None else self._ranges
+        ranges = self.ranges if self._edges is None else self._edges
         at = bisect_right(ranges, shard, key=lambda pair: pair[0])
         return at > 0 and bool(shard <= ranges[at - 1][1])
 
