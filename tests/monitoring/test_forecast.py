@@ -12,7 +12,7 @@ from clippool.model.stop import Goal
 from clippool.protocol.reports.draws.sent import as_rows
 from clippool.protocol.reports.tables import with_draws
 from clippool.protocol.reports.values import Reports
-from clippool.server.forecast import Moment, forecast
+from clippool.server.forecast import Moment, arrivals_in, forecast
 from clippool.stopping import order_of
 
 START_S = 1_800_000_000
@@ -25,7 +25,9 @@ def at(age_s, cells, times, spec=PLAIN, **more):
     stamps = ((START_S + np.array(times)) * 1e9).astype(np.uint64).tobytes()
     now = Moment(int((START_S + age_s) * 1e9), age_s, **more)
     reports, draws = as_rows(Layout.of(spec), Reports(rows.tobytes(), {0: ""}, stamps=stamps))
-    return forecast(spec, with_draws(reports, draws.take(draws.array["rollout"].argsort())), now)
+    return forecast(
+        spec, arrivals_in(spec, with_draws(reports, draws.take(draws.array["rollout"].argsort()))), now
+    )
 
 
 def near(seconds):

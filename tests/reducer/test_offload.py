@@ -15,9 +15,8 @@ from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.reports.values import Entry, Reports, row_dtype
 from clippool.reducer.handover import SHARE_FROM_BYTES, contents_of, room_for
-from clippool.server.forecast import Moment
 from clippool.server.offload import offload
-from clippool.server.reading import _peek
+from clippool.server.peeking import figures_of
 
 pytestmark = pytest.mark.integration
 
@@ -35,8 +34,9 @@ def test_a_result_and_a_peek_from_another_process_are_the_same(caplog):
     rows["values"][:, 0, 0] = np.random.default_rng(0).normal(0.5, 0.1, 1000)
     reports, entry = Reports(rows.tobytes(), {0: ""}), Entry("job", StoredSpec.of(spec), 1, 2)
     sealed = Sealed(entry, reports, reports.digest(), [], Note(), "all_shards", True)
-    for work in costs.Heavy(conclude, sealed, 3), costs.Heavy(_peek, "job", spec, reports, Moment(0, 1.0)):
-        assert offloaded(work) == work()
+    close, peek = costs.Heavy(conclude, sealed, 3), costs.Heavy(figures_of, spec, reports, None, frozenset())
+    assert offloaded(close) == close()
+    np.testing.assert_equal(tuple(offloaded(peek)), tuple(peek()))
     assert not caplog.text
 
 

@@ -1,12 +1,16 @@
 """A peek at a job of draws is worked out at a replica, and still has every row that a quorum has."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
 from clippool.model.errors import Conflict
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.reports import values
+from clippool.record.doubts import Doubts
 from clippool.reducer import own_rows
-from clippool.server import reading
+from clippool.server import peeking
 from tests.protocol.written import GRANTED
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_held_draws import ROLLOUTS, Leader, scores
@@ -24,7 +28,7 @@ def sent(monkeypatch):
         return answer
 
     monkeypatch.setattr(values, "SLICE_BYTES", 2000)
-    monkeypatch.setattr(reading, "MAX_SENT_ROLLOUTS", 0)
+    monkeypatch.setattr(peeking, "MAX_SENT_ROLLOUTS", 0)
     monkeypatch.setattr(Replica, "_all_from", counting)
     return counts
 
@@ -70,11 +74,11 @@ def test_another_reducer_asks_a_replica_and_learns_of_an_error_itself(sent):
     async def story(world):
         leader = await Leader(world).submit()
         await leader.write(scores(range(800)))
-        other = world.processes["n0/0"].reducer
-        other.quorum.in_turn, read = lambda key: ["n1/0"], other.reading._read_for_figures
-        other.reading._read_for_figures = None
+        peeks = (other := world.processes["n0/0"].reducer).reading.peek.__self__
+        other.quorum.in_turn, read = lambda key: ["n1/0"], peeks._read
+        peeks._read = None
         assert await peek_at(world, "n0/0") == (0.8, 0.5) and not any(sent)
-        other.reading._read_for_figures = read
+        peeks._read = read
         await leader.call("cancel")
         assert isinstance(await peek_at(world, "n0/0"), Conflict)
 
@@ -89,4 +93,32 @@ def test_a_peek_does_not_wait_for_a_replica_that_has_stopped():
         world.processes["n1/0"].loop.paused, began_at = True, world.now
         assert await peek_at(world, "n0/0") == (0.8, 0.5) and world.now - began_at < 2
 
+    story()
+
+
+@pytest.mark.parametrize("is_replica", [True, False])
+def test_peeks_pool_once_for_each_change_and_show_every_change(monkeypatch, is_replica):
+    @scenario
+    async def story(world):
+        async def expect(coverage, poolings):
+            peeks = await asyncio.gather(*(peek_at(world, "n0/0") for _ in range(3)))
+            assert [one[0] for one in peeks] == [coverage] * 3 and pool.call_count == poolings
+
+        leader = await Leader(world).submit()
+        if not is_replica:
+            monkeypatch.setattr(own_rows, "_with_own", AsyncMock(return_value=[]))
+        await leader.write(scores(range(400)))
+        await expect(0.4, 1)
+        await expect(0.4, 1)
+        await leader.write(scores(range(400, 800)))
+        await expect(0.8, 2)
+        await leader.call("redo", [[0, 49]], [])
+        await expect(0.6, 3)
+        monkeypatch.setattr(Doubts, "in_job", lambda *_: frozenset(["w"]))
+        await expect(0.6, 4)
+        await asyncio.sleep(peeking.KEEP_S + 1)
+        assert not world.processes["n0/0"].reducer.reading.peek.__self__._kept
+
+    monkeypatch.setattr(peeking, "MIN_KEPT_S", 0)
+    monkeypatch.setattr(peeking, "pool_reports", pool := Mock(wraps=peeking.pool_reports))
     story()

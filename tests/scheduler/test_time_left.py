@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from clippool.protocol.reports.values import Reports
-from clippool.server.forecast import Moment, forecast
+from clippool.server.forecast import Moment, arrivals_in, forecast
 from tests.scheduler.fleet import Run, error
 from tests.scheduler.forms import Forms
 
@@ -94,7 +94,11 @@ LOADS = [
 
 
 def foretold(world, job):
-    return forecast(job.spec, Reports(), Moment(0, 0, world.scheduler.backlog(job.token, world.now)))
+    return forecast(
+        job.spec,
+        arrivals_in(job.spec, Reports()),
+        Moment(0, 0, world.scheduler.backlog(job.token, world.now)),
+    )
 
 
 def record(load, lengths, seed, **options):

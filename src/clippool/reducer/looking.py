@@ -35,7 +35,7 @@ async def look(
     async def ask(detail: Detail, start: int) -> Closed | list[JobState]:
         request = partial(ReadJob, key=key, detail=detail, shard=shard, start=start, draw_sums=draw_sums)
         if detail in ("progress", "reports"):
-            return await ask_saved(quorum, key, request, _cells_in if shard is None else _rows_in)
+            return await ask_saved(quorum, key, request, cells_in if shard is None else _rows_in)
         return await quorum.ask(key, request, step_of)
 
     while True:
@@ -157,7 +157,7 @@ def saved_only(layout: Layout, states: list[JobState], reports: Reports) -> Repo
     return replace(reports, draws=only(reports.draws, is_kept))
 
 
-def _cells_in(states: list[JobState]) -> Hashable:
+def cells_in(states: list[JobState]) -> Hashable:
     """Which shards and rollouts have come."""
     seen = np.zeros(max(len(one.seen) for one in states), np.uint8)
     for one in states:

@@ -46,8 +46,15 @@ class Forecast(NamedTuple):
     outlook_text: str | None = None
 
 
-def _shares(spec: Spec, reports: Reports) -> tuple[Ints, Floats, Ints]:
+class Arrivals(NamedTuple):
     """Each report's or counted rollout's shard, the share of that shard that it stands for, and its stamp."""
+
+    shard: Ints
+    share: Floats
+    stamps: Ints
+
+
+def arrivals_in(spec: Spec, reports: Reports) -> Arrivals:
     whole, rows, per_shard = reports.array["shard"], reports.draws.array, Layout.of(spec).per_shard or 1
     counted, stamps = (
         drawn_of(rows).counted,
@@ -58,7 +65,7 @@ def _shares(spec: Spec, reports: Reports) -> tuple[Ints, Floats, Ints]:
         of_rows = (stamps_of_sent(rows) * sent).take(counted)
     shard = np.concatenate([whole, rows["rollout"][counted] // per_shard], dtype=np.int64)
     share = np.array([1, 1 / per_shard]).repeat([len(whole), len(counted)])
-    return shard, share, np.append(stamps, of_rows).view(np.int64)
+    return Arrivals(shard, share, np.append(stamps, of_rows).view(np.int64))
 
 
 def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, share: Floats) -> Floats:
@@ -76,8 +83,8 @@ def _seconds_per_shard(groups: int, group: NDArray[np.int64], pause_s: Floats, s
 class _Pace:
     """From the times at which a job's reports came. A leader's draws and inherited reports have none."""
 
-    def __init__(self, spec: Spec, reports: Reports, now: Moment) -> None:
-        (shard, share, stamps), group = _shares(spec, reports), spec.group_index()
+    def __init__(self, spec: Spec, arrivals: Arrivals, now: Moment) -> None:
+        (shard, share, stamps), group = arrivals, spec.group_index()
         self.to_do = np.maximum(1 - np.bincount(shard, share, spec.shards), 0).round(9)  # by shard
         self.seconds: Floats | None = None  # that each shard will still take
         self.stalled_s = self.quiet_s = 0.0
@@ -105,8 +112,8 @@ def _cannot_tell(outlook: Outlook | None, text: str) -> Forecast:
     return Forecast(None, None, outlook, text)
 
 
-def forecast(spec: Spec, reports: Reports, now: Moment) -> Forecast:
-    pace, backlog = _Pace(spec, reports, now), now.backlog or Backlog(0, 0)
+def forecast(spec: Spec, arrivals: Arrivals, now: Moment) -> Forecast:
+    pace, backlog = _Pace(spec, arrivals, now), now.backlog or Backlog(0, 0)
     to_do = float(pace.to_do.sum())
     if backlog.doubt and backlog.is_blocked:
         return _cannot_tell("waiting", backlog.doubt)

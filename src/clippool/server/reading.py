@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -11,20 +10,19 @@ from msgspec.structs import replace
 
 from clippool.dispatch.port import FleetView
 from clippool.model.backlog import Backlog
-from clippool.model.codec import from_json, to_json
 from clippool.model.coverage import are_short, metric_coverages
-from clippool.model.errors import ClippoolError, Conflict, Expired, NotFound, Unavailable
+from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
 from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.spending import total_of
-from clippool.model.views import DoubtedWorkers, Explanation, Peek, Wanted
+from clippool.model.views import DoubtedWorkers, Explanation, Wanted
 from clippool.protocol.job import costs
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
 from clippool.protocol.job.notes import add_up
-from clippool.protocol.job.outcome import pool_reports, redone, running
+from clippool.protocol.job.outcome import redone, running
 from clippool.protocol.messages import JobState
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.fold import folded, late_as_reports
@@ -36,18 +34,15 @@ from clippool.protocol.timing import TICK_S
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, check_shard, owner_of
 from clippool.reducer.late import LateLost
 from clippool.reducer.looking import failed_in, reports_in
-from clippool.reducer.own_rows import read_for_figures
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
-from clippool.server.bodies import WAIT_FOR_TURN_S, Turns
-from clippool.server.forecast import Moment, forecast
 from clippool.server.look_times import Cursor, LookTimes, guess_longest_s
+from clippool.server.peeking import Peeks, with_deadline
 from clippool.server.wanted import Delays, Loop, are_redone, wanted
 from clippool.stopping import looks_of
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 MAX_INLINE_FAILURES = 2_000
-MAX_SENT_ROLLOUTS = 20_000  # of a job that any reducer may read for a peek
 
 NO_FLEET = FleetView()
 
@@ -60,12 +55,10 @@ class JobReader:
         backlog: Callable[[str, str], Awaitable[Backlog | None]] | None = None,
     ) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
-        self._clock, self._times, self._backlog = reducer.ports.clock, LookTimes(), backlog
+        self._clock, self._times = reducer.ports.clock, LookTimes()
         self._doubts, self._maps, self._rollouts = reducer.state.doubts, reducer.maps, reducer.rollouts
-        self._rulings, self._peers, self._quorum = reducer.replica.rulings, reducer.peers, reducer.quorum
-        self._read_for_figures = partial(read_for_figures, reducer.replica, reducer.quorum, reducer.ports)
-        self._turns = Turns()
-        reducer.peers.handle_extension("peek", self._peek_for_peer)
+        self._rulings = reducer.replica.rulings
+        self.peek = Peeks(reducer, backlog).get
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -97,50 +90,6 @@ class JobReader:
         self._jobs.check_kept(closed := await self.closed(job_id))
         return closed
 
-    async def peek(self, job_id: str) -> Peek:
-        """A replica works it out for a job of very many rollouts, so that those need not travel."""
-        spec = (await self._jobs.find(job_id)).spec
-        replicas = self._quorum.in_turn(key_of(job_id))
-        if Layout.of(spec).rollouts > MAX_SENT_ROLLOUTS and self._peers.name not in replicas:
-            with suppress(Unavailable):
-                body = await self._peers.call_extension(replicas[0], "peek", job_id.encode(), WAIT_FOR_TURN_S)
-                return from_json(body, Peek)
-        return await self._peek_here(job_id)
-
-    async def _peek_for_peer(self, job_id: bytes) -> bytes:
-        try:
-            async with self._turns:
-                return to_json(await self._peek_here(job_id.decode()))
-        except ClippoolError:
-            raise Unavailable("its caller must read the job itself, and learn of the error") from None
-
-    async def _peek_here(self, job_id: str) -> Peek:
-        spec = (found := await self._jobs.find(job_id)).spec
-        read = await self._read_for_figures(key_of(job_id), Layout.of(spec))
-        if isinstance(read, Closed) or isinstance(found, Closed):
-            raise Conflict(f"job {job_id} is closed: read its result")
-        answer, reports = read
-        age_s = max(one.age_s for one in answer)
-        spec = _with_deadline(spec, answer)
-        wall_ns, redone_ms = self._clock.wall_ns(), max((one.asked_ms for one in answer[0].redos), default=0)
-        backlog = await self._backlog(spec.task, job_id) if self._backlog and spec.task else None
-        facts = (
-            _failed_before(found, answer),
-            self._doubts.in_job(found.owner, sources_in(reports), found.doubted),
-        )
-        return await self._offload(
-            costs.pooling_work(
-                spec,
-                costs.weight_of(spec, reports),
-                _peek,
-                job_id,
-                spec,
-                reports,
-                Moment(wall_ns, age_s, backlog, redone_ms),
-                *facts,
-            )
-        )
-
     async def wanted(self, job_id: str, loop: Loop, limit: int, team: str | None = None) -> Wanted:
         spec = (found := await self._jobs.find(job_id)).spec
         answer = await self._jobs.look(key_of(job_id), "reports" if spec.stop else "progress")
@@ -151,7 +100,7 @@ class JobReader:
         quiet_s = _quiet_s(answer, reports, self._clock.wall_ns())
         cursor = Cursor(job_id, loop.start, loop.generation)
         guess_s = guess_longest_s(
-            age_s := max(one.age_s for one in answer), _with_deadline(spec, answer).deadline_s
+            age_s := max(one.age_s for one in answer), with_deadline(spec, answer).deadline_s
         )
         is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now, guess_s)
         delays = Delays(quiet_s, is_overdue, is_overdue and self._times.is_rerun_overdue(cursor, age_s, now))
@@ -222,28 +171,6 @@ def _quiet_s(states: list[JobState], reports: Reports, wall_ns: int) -> float:
 
 def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:
     return found.failed if isinstance(found, Closed) else failed_in(found, states)
-
-
-def _with_deadline(spec: Spec, states: list[JobState]) -> Spec:
-    deadline_s = max(one.note.deadline_s for one in states)
-    return replace(spec, deadline_s=deadline_s) if deadline_s > spec.deadline_s else spec
-
-
-def _peek(
-    job_id: str,
-    spec: Spec,
-    reports: Reports,
-    now: Moment,
-    failed: Failed = None,
-    doubted: frozenset[str] = frozenset(),
-) -> Peek:
-    pooled = pool_reports(spec, reports, failed, doubted)
-    coverages = [pooled.metrics[name].rollout_coverage or 0 for name in spec.metric_names]
-    awaited = explaining.waiting_for(
-        spec, spec.shards, coverages or [pooled.rollout_coverage or 0], False, None
-    )
-    now = now._replace(failed=failed, awaited=awaited)
-    return replace(explaining.peek(job_id, spec, pooled, now.age_s), **forecast(spec, reports, now)._asdict())
 
 
 def with_progress(entry: Entry, states: list[JobState], fleet: FleetView = NO_FLEET) -> Job:
