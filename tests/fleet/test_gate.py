@@ -11,7 +11,7 @@ import pytest
 from clippool.client import fleet_link
 from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
-from clippool.dispatch import relayed
+from clippool.dispatch import relayed, turns
 from clippool.dispatch.gate import Gate
 from clippool.dispatch.places import Places
 from clippool.model.errors import Forbidden, Malformed, TooLarge, Unauthorized
@@ -23,7 +23,7 @@ from clippool.server.http import Http
 from clippool.server.opening import ClientPort
 from clippool.server.polling import Poller
 from clippool.server.routing import Router
-from clippool.wire.fleet import FRAME, MAX_FRAME_BYTES, Hello
+from clippool.wire.fleet import EVENT, FRAME, MAX_FRAME_BYTES, Happened, Hello
 from clippool.wire.gate import PATH, Kind, Piece, packet
 from clippool.wire.work import WorkerInfo
 from tests.fleet.scenarios import scenario, until
@@ -138,6 +138,28 @@ async def test_a_gate_sheds_each_worker_once_so_one_that_knows_no_other_stays(up
     assert [link.run for link in busy.gate._links.values()] == [("stays", None)]
     assert [link.run for link in other.gate._links.values()] == [("moves", None)]
     assert not any(link.worker.connection.transport.is_closing() for link in busy.gate._links.values())
+
+
+@both_ways
+@scenario
+async def test_the_end_of_an_awaited_draw_does_not_wait_for_a_turn(upgrades, monkeypatch):
+    def telling(seat, kind):
+        return FRAME.struct.pack(0, 0, 0, 0, 1, 0, 0, 0, 1, False) + EVENT.struct.pack(
+            seat, *[0] * 5, kind, 0
+        )
+
+    monkeypatch.setattr(turns, "wait_s", lambda *_: 1000)
+    node = await Node(upgrades=upgrades).start()
+    (task := (await connected(node.url)).tasks[0]).send(frame())
+    await until(lambda: task.answers)
+    ((number, link),) = node.gate._links.items()
+    node.gate.on_answers(relayed.Answers([], awaited=[(number, 7)]))
+    told = [telling(7, Happened.STARTED), telling(6, Happened.SCORED), telling(7, Happened.SCORED)]
+    for one in told:
+        task.send(one)
+    await until(lambda: len(task.answers) == 4)
+    assert [(one.frames, one.ends_a_job) for _, one in node.sent[1:]] == [(told, True)]
+    assert not link.awaited and not link.worker.connection._urgent
 
 
 @scenario

@@ -1,6 +1,7 @@
 """How a leader drives its scheduler, which here only echoes."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from random import Random
@@ -21,9 +22,14 @@ from tests.fleet.scenarios import scenario, until
 
 
 class Echo:
+    closes_at, take_awaited, idle_s = math.inf, list, 1.0
+
     def __init__(self, leader_id, now):
-        self.turns, self._unanswered, self.judge = [], None, MagicMock()
+        self.turns, self._unanswered, self.judge = [], None, MagicMock(found=[], probations={})
         self.set_verdicts, self.turn, self.unknown_jobs = Mock(), Mock(return_value=None), dict
+
+    def limit_uses(self, now):
+        return {}
 
     def hear(self, frames, hellos, now):
         if frames.data == b"bug":
@@ -106,3 +112,15 @@ def test_costly_turns_are_fewer(cost_s, gap_s):
     for one in [1.0] * 100 + [cost_s] * 200:
         pace.note(one)
     assert pace.gap_s == gap_s
+
+
+@scenario
+async def test_a_jobs_last_end_and_its_last_wait_each_get_a_turn_between_the_others(monkeypatch):
+    monkeypatch.setattr(turns, "wait_s", lambda *_: 1000)
+    monkeypatch.setattr(leader, "QUIET_TURN_S", 1000)
+    rig, link = Rig(monkeypatch), 1 << GATE_SHIFT
+    sent = rig.hear(1, [0], with_hellos=True)
+    scheduler = rig.scheduling.leaders["t"].scheduler
+    scheduler.closes_at = time.monotonic() + 0.05
+    rig.scheduling.on_letters("gate1", relayed.encode(Frames("t", [link], [b"end"], {}, ends_a_job=True)))
+    await until(lambda: rig.answers["gate1"] == [*sent, (link, b"end")] and scheduler.turn.call_count > 1)

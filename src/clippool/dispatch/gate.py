@@ -1,7 +1,8 @@
 """Passes workers' frames to their tasks' leaders, and the answers back. `server.fleet` has the sockets.
 
 A frame that comes to an idle gate goes on at once. After that the gate reads its sockets once a turn, until
-a turn finds nothing. Each task's frames go in one message, and only a `Hello` is read on the way.
+a turn finds nothing. Each task's frames go in one message, and only a `Hello` is read on the way. But a job's
+result waits for the end of its very last draw. So that worker is read at once, and that end goes at once.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.dispatch import relayed, turns
@@ -20,14 +22,15 @@ from clippool.dispatch.relayed import Answers, Carried, Frames, Peers, PeersWant
 from clippool.model.errors import ClippoolError, Malformed
 from clippool.reducer.ingest import Reporters
 from clippool.scheduler.interface import GATE_SHIFT, TURN_S
-from clippool.wire.fleet import FRAME, Hello
+from clippool.wire.fleet import EVENT, FRAME, Happened, Hello
 from clippool.wire.parity import Asker, Piece
 from clippool.wire.work import Mailbox
 
 MAX_HELD_FRAMES = 4  # of a worker whose token is being checked. Later ones are dropped
 SHED_AT_ONCE, MAX_SHED = 100, 100_000
 
-_HELLO_BYTES = [name for name, _ in FRAME.fields].index("hello_bytes")
+_HELLO_BYTES, _EVENTS = map([name for name, _ in FRAME.fields].index, ("hello_bytes", "events"))
+_EVENT = np.dtype(EVENT.fields)
 _decode_hello = msgspec.msgpack.Decoder(Hello).decode
 
 
@@ -53,6 +56,9 @@ class Worker(Protocol):
 
     def hang_up(self) -> None: ...
 
+    def read_at_once(self, is_wanted: bool) -> None:
+        """Or else once a turn."""
+
 
 @dataclass(eq=False, slots=True)
 class Link:
@@ -64,6 +70,7 @@ class Link:
     name: str | None = None  # that the token was last admitted for
     is_heard: bool = False  # a frame of it has been passed on
     run: tuple[str, str | None] | None = None  # its worker's name and `run_id`, as in its last `Hello`
+    awaited: frozenset[int] = frozenset()  # seats, as in `Answers`
 
 
 class Gate:
@@ -144,7 +151,10 @@ class Gate:
         gathered.links.append(link.number)
         gathered.frames.append(frame)
         gathered.size_bytes += len(frame)
-        if gathered.is_full:
+        if link.awaited and (ended := link.awaited.intersection(_ended_seats(frame))):
+            gathered.ends_a_job, link.awaited = True, link.awaited - ended
+            link.worker.read_at_once(bool(link.awaited))
+        if gathered.is_full or gathered.ends_a_job:
             self._send(gathered)
             self._gathered[link.task] = Frames(link.task, [], [], {})
 
@@ -177,6 +187,10 @@ class Gate:
             if link := self._links.get(number):
                 link.worker.answer(answer)
                 self._gaps_s[link.task] = answers.gap_s
+        for number, seat in answers.awaited:
+            if (link := self._links.get(number)) and seat not in link.awaited:
+                link.awaited |= {seat}
+                link.worker.read_at_once(True)
 
     def ask_peers(self, link: Link, asker: Asker) -> None:
         self._tell_leader(PeersWanted(link.task, link.number, asker))
@@ -197,6 +211,13 @@ class Gate:
             if self._places.owner_of(task) not in (None, before.owner_of(task)):
                 for link in links:
                     link.worker.reset()
+
+
+def _ended_seats(frame: bytes) -> list[int]:
+    count = min(FRAME.struct.unpack_from(frame)[_EVENTS], (len(frame) - FRAME.size) // EVENT.size)
+    events = np.frombuffer(frame, _EVENT, count, FRAME.size)
+    seats: list[int] = events["seat"][events["kind"] != int(Happened.STARTED)].tolist()
+    return seats
 
 
 def _hello_in(link: Link, frame: bytes, size: int) -> Hello:

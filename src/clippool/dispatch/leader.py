@@ -31,6 +31,7 @@ from clippool.scheduler.steered import Scheduler
 
 QUIET_TURN_S = 0.1  # with no news, while it has jobs
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
+MIN_EXTRA_GAP_S = 0.01
 MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
 
@@ -54,6 +55,7 @@ class Leader:
         self._inbox, self._inbox_bytes = deque[Frames](), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
+        self._extra_timer: asyncio.TimerHandle | None = None
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
         self.spent_s = 0.0  # on turns, since its reducer last asked
         self._has_news = False  # so its next turn is due already
@@ -76,6 +78,8 @@ class Leader:
             self._inbox.append(frames)
             self._inbox_bytes += frames.size_bytes
             self._turn_soon()
+            if frames.ends_a_job:
+                self._turn_between(0)
 
     def on_allowance(self, allowance: Allowance) -> None:
         self._contain(partial(self._loans.hear, allowance))
@@ -113,26 +117,40 @@ class Leader:
         if not self._is_closed:
             self._timer = self._loop.call_later(wait_s, self._queue_turn)
 
+    def _turn_between(self, wait_s: float) -> None:
+        """An extra turn, for which a job's result waits. The others keep their times."""
+        if self._extra_timer:
+            self._extra_timer.cancel()
+        self._extra_timer = self._loop.call_later(wait_s, self._contain, self._work)
+
     def _queue_turn(self) -> None:
         self._has_news = True
         self._port.soon(partial(self._contain, self._turn))
 
     def _turn(self, now: float) -> None:
-        self._turned_at, self._has_news, busy_s = now, False, self._busy_s()
+        self._turned_at, self._has_news, spent_s = now, False, self.spent_s
         self._turn_in(QUIET_TURN_S if self.jobs else self.scheduler.idle_s)
-        if self._inbox:
-            self._hear(self._take_inbox(), now)
+        self._work(now)
         if self._inbox:
             self._has_news = True
             self._turn_in(0)
+        self._pace.note(self.spent_s - spent_s)
+
+    def _work(self, now: float) -> None:
+        busy_s = self._busy_s()
+        if self._inbox:
+            self._hear(self._take_inbox(), now)
         if changes := self.scheduler.turn(now):
             self._store.write(changes)
         self._answer(now)
         self._loans.ask(now)
         self.jobs.look_up_unknown()
         self._judging.after_turn(now)
-        self._pace.note(cost_s := self._busy_s() - busy_s)
-        self.spent_s += cost_s
+        if (wait_s := self.scheduler.closes_at - self._port.now()) < QUIET_TURN_S:
+            self._turn_between(max(wait_s, MIN_EXTRA_GAP_S))
+        elif self._extra_timer:
+            self._extra_timer.cancel()
+        self.spent_s += self._busy_s() - busy_s
 
     def _take_inbox(self) -> Frames:
         inbox = self._inbox.popleft()
@@ -163,5 +181,9 @@ class Leader:
         by_gate = defaultdict[int, list[tuple[int, bytes]]](list)
         for answer in zip(links.tolist(), cut(data, sizes.cumsum() - sizes, sizes), strict=True):
             by_gate[answer[0] >> GATE_SHIFT].append(answer)
-        for gate, answers in by_gate.items():
-            self._port.send(self._gates[gate], relayed.encode(Answers(answers, self._pace.gap_s)))
+        awaited = defaultdict[int, list[tuple[int, int]]](list)
+        for seat in self.scheduler.take_awaited():
+            awaited[seat[0] >> GATE_SHIFT].append(seat)
+        for gate in dict.fromkeys([*by_gate, *awaited]):
+            answers = Answers(by_gate[gate], self._pace.gap_s, awaited[gate])
+            self._port.send(self._gates[gate], relayed.encode(answers))

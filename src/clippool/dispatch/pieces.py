@@ -32,6 +32,8 @@ class _Unreachable:
 
     def hang_up(self) -> None: ...
 
+    def read_at_once(self, is_wanted: bool) -> None: ...
+
 
 @dataclass(slots=True)
 class _Sender:

@@ -21,6 +21,7 @@ class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
     hellos: dict[int, Hello]  # by place in `frames`
     size_bytes: int = 0  # of `frames`
     closed: list[int] = []  # the links that have ended since
+    ends_a_job: bool = False  # one tells of the end of a draw that was `awaited`, so it needs a turn at once
 
     @property
     def is_full(self) -> bool:
@@ -38,6 +39,7 @@ class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):
 class Answers(msgspec.Struct, array_like=True, tag=2, gc=False):
     answers: list[tuple[int, bytes]]  # each with its link
     gap_s: float = TURN_S  # between the leader's turns
+    awaited: list[tuple[int, int]] = []  # the link and the seat of some jobs' very last draws
 
 
 class PeersWanted(msgspec.Struct, array_like=True, tag=12, gc=False):

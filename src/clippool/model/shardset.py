@@ -70,7 +70,7 @@ class ShardSet(Set[int]):
         """`ranges[start:end]`, without making the rest."""
         if self._ranges is not None:
             return self._ranges[start:end]
-        edges = (
+        edges: Any = (
             memoryview(self._flat).cast("B").cast("q", (self.range_count, 2)) if self._flat else self._edges
         )
         return edges[start:end].tolist()

@@ -5,21 +5,27 @@ and gives up draws openly, as lost.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.scheduler import ending, pace
-from clippool.scheduler.columns import Array, ranks, totals, where
+from clippool.scheduler.columns import NO_ROWS, Array, ranks, totals, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import OPEN
+from clippool.scheduler.tables import NO_SEAT, OPEN
 from clippool.wire.fleet import Do, Happened
 
 LAST_DRAWS, LAST_DRAWS_WITH_BACKLOG = 64, 16  # of a job, whose ends are told at once
 STALE_LEADS, STALE_S = 4, 2.0  # a grant that has waited for so many lead times, and so much more, is stale
 AHEAD_S = 1.0  # more than the time between two sweeps
 MAX_SHIFT = 0.25  # standard errors
+
+
+class Finishing(NamedTuple):
+    due_at: float = math.inf  # when a job may next close without its last draws
+    rows: Array = NO_ROWS  # the open draws of the jobs that have only a few left
 
 
 def waiting_grants(state: State) -> Array:
@@ -64,8 +70,8 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
     draws.owe(rows[is_wanted], Do.RECALL)
 
 
-def finish(state: State, has_backlog: bool, now: float) -> float:
-    """Hurry each job's last draws, and close without them if it can. Returns when it next may."""
+def finish(state: State, has_backlog: bool, now: float) -> Finishing:
+    """Hurry each job's last draws, and close without them if it can."""
     draws, jobs = state.draws, state.jobs
     is_dealt = (jobs.left > jobs.undealt) & (jobs.undealt == jobs.kept_back)
     is_last = is_dealt & (
@@ -74,7 +80,7 @@ def finish(state: State, has_backlog: bool, now: float) -> float:
     # No scores scatter by more than half of their range.
     may_spare = is_dealt & (jobs.left < MAX_SHIFT * np.sqrt(jobs.size) / 2) & (jobs.left != jobs.unspared)
     if not (is_ending := is_last | may_spare).any():
-        return math.inf
+        return Finishing()
     rows = where(is_ending.take(draws.job))
     rows = rows[draws.phase[rows] == OPEN]
     job, owed = draws.job[rows], draws.owed[rows]
@@ -82,14 +88,24 @@ def finish(state: State, has_backlog: bool, now: float) -> float:
     draws.is_hurried[hurried] = True
     draws.owe(hurried[draws.owed[hurried] == 0], Do.HURRY)
 
-    return _give_up_overdue(state, rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)], now)
+    due_at = _give_up_overdue(state, rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)], now)
+    return Finishing(due_at, rows[is_last[job] & (draws.phase[rows] == OPEN)])
+
+
+def awaited_seats(state: State, rows: Array) -> list[tuple[int, int]]:
+    """The link and the seat of each of these draws that is all that its job has left."""
+    draws, workers = state.draws, state.workers
+    rows = rows[(state.jobs.left[draws.job[rows]] == 1) & (draws.seat[rows] != NO_SEAT)]
+    rows = rows[workers.is_linked[draws.worker[rows]]]
+    return list(zip(workers.link[draws.worker[rows]].tolist(), draws.seat[rows].tolist(), strict=True))
 
 
 def _give_up_overdue(state: State, rows: Array, now: float) -> float:
     """Of these running draws, if they are all that their job has left. Returns when it may next be time."""
     draws, jobs, workers, worker = state.draws, state.jobs, state.workers, state.draws.worker[rows]
     # A hurried draw's end would have been heard, so it has run on since its worker's last frame.
-    since_s = np.minimum(now - workers.heard_at[worker], workers.beat_s[worker])
+    sent_at = workers.clock_s[worker] + np.nan_to_num(workers.offset_s[worker])
+    since_s = np.minimum(now - sent_at, workers.beat_s[worker] + state.turn_s)
     since_s *= draws.is_hurried[rows] & (draws.owed[rows] == 0)
     ages_s, groups = (draws.age[rows] + since_s) / workers.slowness[worker], state.group_rows(rows)
     is_near = ages_s + AHEAD_S > state.overdue.earliest_s(groups)

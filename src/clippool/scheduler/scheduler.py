@@ -82,6 +82,7 @@ class Scheduler:
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
         self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
         self._finish_at, self._plan_at = math.inf, now
+        self._give_up_at, self._awaited = math.inf, list[tuple[int, int]]()
         self._may_answer = self._may_tidy = False
         self.judge = Judge(self._state, now)
 
@@ -164,6 +165,8 @@ class Scheduler:
             limits.review(state, now)
         if is_reviewed := now >= self._review_at:
             self._review(now)
+        elif now >= self._give_up_at:
+            self._silence.review(now)
         if is_swept := now >= self._sweep_at and state.jobs.count:
             hasty.hold_back(state, now)
             goals.review(state, now)
@@ -173,8 +176,10 @@ class Scheduler:
         self._dealer.deal(now)
         if is_swept:
             self._sweep(now)
-        if is_swept or now >= self._finish_at:
-            self._finish_at = endgame.finish(state, bool(self._dealer.supply.any()), now)
+        if is_swept or now >= self.closes_at:
+            self._finish_at, last = endgame.finish(state, bool(self._dealer.supply.any()), now)
+            self._give_up_at = self._silence.next_review_at(last, now) if len(last) else math.inf
+            self._awaited = endgame.awaited_seats(state, last) if len(last) else []
         versions.after_dealing(state)
         self.judge.hold(self._dealer.supply, is_reviewed, now)
         changes, self._may_answer = state.journal.take(now), True
@@ -182,8 +187,18 @@ class Scheduler:
             self._may_tidy = False
             upkeep.tidy(state)
         pause_s = QUIET_S if state.jobs.count else IDLE_S if state.workers.count else math.inf
-        self._turn_at = now if changes else now + pause_s
+        self._turn_at = now if changes else min(now + pause_s, self.closes_at)
         return changes
+
+    @property
+    def closes_at(self) -> float:
+        """When a job may next end with no news, as its last draws are overdue or their workers are gone."""
+        return min(self._finish_at, self._give_up_at)
+
+    def take_awaited(self) -> list[tuple[int, int]]:
+        """The links and the seats of jobs' very last draws, if it has looked since the last call."""
+        awaited, self._awaited = self._awaited, []
+        return awaited
 
     def _sweep(self, now: float) -> None:
         state, dealer = self._state, self._dealer

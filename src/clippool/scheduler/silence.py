@@ -59,6 +59,19 @@ class Silence:
             silent = where((silent_s > SILENT_S) & (workers.fate == 0) & ~workers.has_notice)
             self._expire(late, silent_s, self._leases_s(silent), silent, now)
 
+    def next_review_at(self, rows: Array, now: float) -> float:
+        """When a job that has only these draws left may next see all of their workers given up."""
+        state, workers, worker = self._state, self._state.workers, self._state.draws.worker[rows]
+        has_notice = workers.has_notice[worker]
+        silent_s = state.listened_s - workers.listened_s[worker] - state.lag_s
+        if not len(at := where((silent_s > SILENT_S) | has_notice)):
+            return math.inf
+        job, waits_s = state.draws.job[rows[at]], np.zeros(state.jobs.capacity)
+        np.maximum.at(waits_s, job, (np.where(has_notice, NOTICE_LEASE_S, LEASE_S) - silent_s)[at])
+        # Each may have a reserve running.
+        is_due = (2 * np.bincount(job, minlength=len(waits_s)) >= state.jobs.left) & (waits_s > 0)
+        return now + float(waits_s[is_due].min(initial=math.inf))
+
     def _leases_s(self, silent: Array) -> Array:
         """By worker. If all of a gate's workers are silent, it may be the gate that has gone."""
         workers = self._state.workers

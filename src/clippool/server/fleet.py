@@ -67,6 +67,9 @@ class _Channel(NamedTuple):
     def hang_up(self) -> None:
         self.connection.transport.abort()
 
+    def read_at_once(self, is_wanted: bool) -> None:
+        self.connection.read_at_once(self.number, is_wanted)
+
 
 class FleetConnection(Framed):
     max_frame_bytes = 2**32  # `data_received` checks the real limit, so that it can say why it refuses
@@ -86,6 +89,7 @@ class FleetConnection(Framed):
         self._stamp = _stamp_of(caller)
         self._loop, self._is_polled = asyncio.get_running_loop(), is_polled
         self._links: list[Link] = []  # by channel
+        self._urgent: set[int] = set()  # channels, for which it stays out of the poller
         self._paid_until = self._ponged_at = 0.0
         self._unread_bytes: int | None = None  # written since the worker fell behind
         self._is_throttled = self._is_refused = False
@@ -133,8 +137,19 @@ class FleetConnection(Framed):
             return
         if self._paid_until > now:
             self._throttle(self._paid_until - now)
-        elif self._is_polled and len(data) < READ_BYTES and not (self.partial_bytes or self._is_throttled):
+        elif (
+            self._is_polled
+            and len(data) < READ_BYTES
+            and not (self.partial_bytes or self._is_throttled or self._urgent)
+        ):
             self._port.poller.add(self._socket)
+
+    def read_at_once(self, channel: int, is_wanted: bool) -> None:
+        if is_wanted:
+            self._urgent.add(channel)
+            self._port.poller.remove(self._socket)
+        else:
+            self._urgent.discard(channel)
 
     def _note_partial(self, now: float) -> None:
         if self.partial_bytes:

@@ -113,7 +113,9 @@ class Peeks:
             if kept and (failed, self._doubted(entry, kept.sources)) == (kept.failed, kept.doubted):
                 return read.states, kept, wall_ns
             kept = None
-        sources = [] if entry.owner else await self._offload(partial(list, sources_in(read.reports)))
+        sources: list[Source] = (
+            [] if entry.owner else await self._offload(partial(list, sources_in(read.reports)))
+        )
         doubted, weight = self._doubted(entry, sources), costs.weight_of(spec, read.reports)
         work = costs.pooling_work(spec, weight, figures_of, spec, read.reports, failed, doubted)
         kept = _Kept(await self._offload(work), read.mark, failed, sources, doubted)

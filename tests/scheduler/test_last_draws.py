@@ -1,0 +1,34 @@
+"""What a job's result waits for last is not left to the next review, or the next turn."""
+
+import pytest
+
+from clippool.scheduler import scheduler
+from clippool.scheduler.silence import LEASE_S
+from tests.scheduler.fleet import Run
+from tests.scheduler.world import World
+
+
+def world_with_a_long_draw():
+    world = World(lambda held, _: Run(20 if (held.rollout, held.draw) == (0, 0) else 1))
+    world.fleet(2, 4)
+    job = world.submit(8, 1)
+    world.run(2)
+    return world, job, next(one.worker for one in world.starts_of(job) if one.rollout == 0)
+
+
+def test_only_the_seat_of_a_jobs_very_last_draw_is_awaited():
+    world = World(lambda held, _: Run(1 + held.rollout))
+    worker, job = world.worker(4), world.submit(3, 1)
+    world.run(1.8)
+    assert not world.scheduler.take_awaited()
+    world.run(0.8)
+    assert [link for link, _ in world.scheduler.take_awaited()] == [worker.link]
+    assert not world.scheduler.take_awaited() and not job.over_at
+
+
+@pytest.mark.parametrize("review_s", [3.0, 4.0])
+def test_the_worker_of_a_jobs_last_draw_is_given_up_as_its_lease_ends(monkeypatch, review_s):
+    monkeypatch.setattr(scheduler, "MIN_REVIEW_S", review_s)
+    world, job, worker = world_with_a_long_draw()
+    worker.die()
+    assert LEASE_S - 1 < world.until(lambda: job.lost) < LEASE_S + 0.2
