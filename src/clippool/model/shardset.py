@@ -73,7 +73,8 @@ class ShardSet(Set[int]):
         edges: Any = (
             memoryview(self._flat).cast("B").cast("q", (self.range_count, 2)) if self._flat else self._edges
         )
-        return edges[start:end].tolist()
+        some: list[Sequence[int]] = edges[start:end].tolist()
+        return some
 
     @classmethod
     def of(cls, shards: Iterable[int]) -> "ShardSet":
