@@ -15,6 +15,9 @@ class _Channel(NamedTuple):
     def answer(self, answer):
         self.connection.down(self.connection.worker.answered, self.task, answer)
 
+    def read_at_once(self, is_wanted):
+        """Its frames always are."""
+
     def reset(self):
         self.connection.down(self.connection.worker.reset, self.task)
 
