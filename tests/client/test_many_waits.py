@@ -2,9 +2,12 @@
 
 import asyncio
 import math
+import time
+from types import SimpleNamespace
 
 from clippool.client.transport.address import Access
 from clippool.client.transport.channel import Channel, Request
+from clippool.client.transport.waits import HeldRequest
 from clippool.wire.stream import Call
 
 
@@ -18,3 +21,11 @@ def test_a_client_with_10000_open_calls_visits_them_ten_times_a_second_at_most()
         channel.close()
 
     asyncio.run(run())
+
+
+def test_only_the_end_of_a_wait_asks_for_the_jobs_progress():
+    sent = []
+    for left_s in math.inf, 300, 65, 5:
+        request = HeldRequest("/v1/jobs/j", time.monotonic() + left_s, math.inf)
+        request.write_to(SimpleNamespace(max_hold_s=60, send=sent.append))
+    assert [one.target.endswith("&progress=0") for one in sent] == [True, True, False, False]

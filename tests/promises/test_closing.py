@@ -23,6 +23,14 @@ def test_with_no_declared_minimum_a_job_waits_for_a_second_pass_and_says_so(api)
     assert api.closed(job)["result"]["closed_by"] == "all_shards"
 
 
+def test_a_wait_can_do_without_the_progress(api):
+    job = submit(api)
+    brief = api("GET", f"/v1/jobs/{job}?wait=0.01&progress=0").json
+    assert brief == {name: value for name, value in api.read(job).items() if name != "progress"}
+    api.save(job, range(200))
+    assert api("GET", f"/v1/jobs/{job}?wait=60&progress=0").json == api.closed(job)
+
+
 def test_a_declared_minimum_lets_stragglers_be_dropped(api):
     job = submit(api, min_coverage=0.98)
     api.save(job, range(198))

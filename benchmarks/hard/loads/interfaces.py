@@ -98,7 +98,7 @@ def _calls_on_all(rig):
     }
 
 
-def run(shards=50_000, queued=1000, workers=200, slots=64, seconds=8.0, only="", base_s=5.0):
+def run(shards=50_000, queued=2000, workers=200, slots=64, seconds=16.0, only="", base_s=5.0):
     with Rig() as rig:
         rig.start_small_jobs(0.1)
         rig.fleet(workers, slots)
@@ -112,7 +112,7 @@ def run(shards=50_000, queued=1000, workers=200, slots=64, seconds=8.0, only="",
                 rig.result(f"{size}-{end}", count, EACH)
             calls |= {f"{size}: {name}": call for name, call in _calls_on(rig, size, count).items()}
         for number in range(queued):
-            rig.submit(f"queued{number}", 100, 20, s=seconds, spread=0.5)
+            rig.submit(f"queued{number}", 100, 5, s=seconds, spread=0.5)
         base = rig.span()
         time.sleep(base_s)
         print("Beside them:", base.stop())

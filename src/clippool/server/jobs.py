@@ -18,7 +18,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.views import Close, Noted, Redo
-from clippool.protocol.job.outcome import scores_at_close, without_unused
+from clippool.protocol.job.outcome import running, scores_at_close, without_unused
 from clippool.protocol.job.verdicts import teams_request
 from clippool.protocol.reports.reruns import with_reruns
 from clippool.protocol.reports.values import Closed, Entry
@@ -129,8 +129,15 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
     async def read(request: Request) -> Response:
         wait_s = min(request.number("wait", 0, 0, math.inf), limits.MAX_WAIT_S)
         job_id = request.params["id"]
-        closed = await jobs.wait(job_id, wait_s) if wait_s else None
-        return Response(await status_of(job_id, closed or await jobs.find(job_id), wait_s > 0))
+        has_progress = request.number("progress", 1, 0, 1)
+        job = (await jobs.wait(job_id, wait_s) if wait_s else None) or await jobs.find(job_id)
+        if isinstance(job, Entry) and not has_progress:
+            states = await jobs.look(key_of(job_id), "count")
+            if isinstance(states, Closed):
+                jobs.check_not_deleted(job := states)
+            elif states[0].step:
+                return Response(to_json(running(job)))
+        return Response(await status_of(job_id, job, wait_s > 0))
 
     async def close(request: Request) -> Response:
         job_id, asked = await owned(request), from_json(request.body or b"{}", Close)
@@ -224,7 +231,7 @@ def routes(reducer: Reducer, reading: JobReader, access: Access) -> list[Route]:
         return Response(await page_json(found))
 
     unguarded = [
-        Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait",)),
+        Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait", "progress")),
         Route("PUT", "/v1/jobs/{id}", "submit", submit),
         Route("POST", "/v1/jobs/{id}/close", "submit", close),
         Route("POST", "/v1/jobs/{id}/cancel", "submit", cancel),

@@ -283,6 +283,7 @@ _PARAMETERS: dict[str, Json] = {
         "minimum": 0,
         "description": f"Seconds to wait for the job to close. More than {limits.MAX_WAIT_S} means that.",
     },
+    "progress": {"type": "integer", "description": "With 0, a running job comes without its `progress`."},
     "limit": {"type": "integer", "minimum": 1, "maximum": limits.MAX_PAGE_JOBS},
     "cursor": {"type": "string", "description": "The `next` of the page before."},
     "shard": {"type": "integer", "minimum": 0},

@@ -547,7 +547,7 @@ class AsyncJobHandle:
                     has_warned = True
                     log.warning("still waiting for job %s, though no node has answered: %s", self.id, error)
                 continue
-            if job.status != "running" or time.monotonic() >= held_until - 0.001:
+            if job.status != "running" or (job.progress and time.monotonic() >= held_until - 0.001):
                 return job
 
     async def status(self, wait: float = 0) -> Job:

@@ -10,10 +10,14 @@ from clippool.wire.stream import Call
 
 MAX_CANCELLED = 1000  # that a node still holds, of the 10,000 calls that it allows a connection
 MIN_HOLD_S = 0.05
+UNSEEN_S = 10  # an answer that is due so long before the wait's end is followed by another
 
 
 class HeldRequest(Request):
-    """A `?wait=` call. Sent again, it asks only for the time that is left."""
+    """A `?wait=` call. Sent again, it asks only for the time that is left.
+
+    A job's progress costs a read of all its rollouts, so it is left out of the answers that nobody will see.
+    """
 
     __slots__ = ("held_until", "path")
 
@@ -22,8 +26,9 @@ class HeldRequest(Request):
         self.path, self.held_until = path, held_until
 
     def write_to(self, transport: Transport) -> None:
-        wait_s = min(max(self.held_until - time.monotonic(), 0), transport.max_hold_s)
-        self.message = Call(self.message.id, "GET", f"{self.path}?wait={wait_s:.3f}")
+        wait_s = min(left_s := max(self.held_until - time.monotonic(), 0), transport.max_hold_s)
+        rest = "&progress=0" if left_s - wait_s > UNSEEN_S else ""
+        self.message = Call(self.message.id, "GET", f"{self.path}?wait={wait_s:.3f}{rest}")
         super().write_to(transport)
 
 
