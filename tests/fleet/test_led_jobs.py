@@ -73,6 +73,9 @@ class Rig:
     def unknown_jobs(self):
         return self.unknown
 
+    def ending_jobs(self):
+        return list(self.unknown)
+
     @property
     def verbs(self):
         return [verb for verb, _ in self.calls]
@@ -190,3 +193,14 @@ async def test_a_lengthened_deadline_reaches_the_scheduler_once_though_its_quoru
     done.set_result(Loaded(token_of(entry()), "job", None, None, 0, 0, *[None] * 5))
     await settle()
     assert added[1].note.deadline_s == 600 and len(added) == 2 and not rig.loads
+
+
+@scenario
+async def test_a_small_job_whose_last_draws_are_running_is_loaded_among_the_first():
+    rig, entries = Rig(), [entry(f"job-{shards}", shards=shards) for shards in range(1, 3 * MAX_LOADS)]
+    rig.unknown[token_of(entries[4])] = entries[4].id
+    for one in entries:
+        rig.jobs.on_open(one, 0)
+    await settle()
+    loaded = [one for one, _ in rig.loads]
+    assert len(loaded) == MAX_LOADS and entries[4] in loaded and entries[-1] in loaded

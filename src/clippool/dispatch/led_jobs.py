@@ -57,7 +57,7 @@ class LedJobs:
         self._tokens: dict[str, int] = {}  # by id
         self._sought: set[int] = set()
         self._priorities = reducer.state.amendments.priorities
-        self._queue, self._aside = LoadQueue(), aside
+        self._queue, self._aside = LoadQueue(scheduler.ending_jobs), aside
         self.adding: str | None = None  # the job that the scheduler is taking up at this moment
         self._may_load = self._is_closed = False
 
@@ -143,7 +143,7 @@ class LedJobs:
         while True:
             await asyncio.sleep(wait_s)
             try:
-                async with self._queue.turn(job.entry):
+                async with self._queue.turn(token, job.entry):
                     if self._jobs.get(token) is not job:
                         return
                     announced = job.announced

@@ -43,6 +43,9 @@ class Driven(Protocol):
     def unknown_jobs(self) -> Mapping[int, str]:
         """The ids, by token, of the jobs whose draws workers hold, and which await an `add` or a `remove`."""
 
+    def ending_jobs(self) -> list[int]:
+        """The tokens of the jobs that await an `add`, with those first that have fewest draws running."""
+
     def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
         """Frames are not trusted. `hellos` are by place in `frames`, with their tokens' teams filled in."""
 

@@ -5,7 +5,7 @@ later one only stands in if it is denied or lost. So a wrong guess about a worke
 width, but cannot hide a bias.
 
 `hear` only notes what workers say. A turn decides what follows, and writes it to the `journal`. `answers`
-then sends each order whose changes are saved. Work that reads every draw is done in *sweeps* and *reviews*,
+then sends each order whose changes are saved. Work that reads every draw is done in *sweeps* and `reviews`,
 which come less often as the fleet grows.
 
 | To change | See |
@@ -36,12 +36,9 @@ from clippool.scheduler import (
     backups,
     endgame,
     goals,
-    hangs,
     hasty,
     hearing,
     invariants,
-    lagging,
-    lengths,
     limits,
     listing,
     loading,
@@ -49,30 +46,27 @@ from clippool.scheduler import (
     outlook,
     preemption,
     resting,
-    retries,
-    run_ends,
     sessions,
     settling,
-    slow,
     spending,
-    trials,
     upkeep,
     versions,
 )
+from clippool.scheduler.columns import where
 from clippool.scheduler.dealing import Dealer, able_workers
 from clippool.scheduler.frames import Frames
 from clippool.scheduler.interface import Messages
 from clippool.scheduler.judge import Judge
+from clippool.scheduler.reviews import Reviews
 from clippool.scheduler.silence import Silence
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE
+from clippool.scheduler.tables import ACTIVE, UNREAD
 from clippool.wire.fleet import MAX_REST_S, Hello
 from clippool.wire.parity import Asker
 from clippool.wire.work import Mailbox
 
 QUIET_S, IDLE_S = 0.09, 1.0  # the pause between turns while nothing happens, with jobs and without
 MIN_SWEEP_S, SWEEP_S_PER_DRAW = 0.03, 5e-7
-MIN_REVIEW_S, REVIEW_S_PER_DRAW, REVIEW_S_PER_GROUP = 0.25, 2.5e-6, 1e-4
 
 
 class Scheduler:
@@ -80,11 +74,12 @@ class Scheduler:
         self.leader_id = leader_id
         self._state = State(leader_id, now, leader_id if seed is None else seed)
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
-        self._turn_at = self._sweep_at = self._review_at = self._swept_at = self._now = now
+        self._turn_at = self._sweep_at = self._swept_at = self._now = now
         self._finish_at, self._plan_at = math.inf, now
         self._give_up_at, self._awaited = math.inf, list[tuple[int, int]]()
-        self._may_answer = self._may_tidy = False
+        self._may_answer = False
         self.judge = Judge(self._state, now)
+        self._reviews = Reviews(self._state, self._silence, self.judge, now)
 
     def add(self, job: Loaded, now: float) -> None:
         loading.add(self._state, job, now)
@@ -104,6 +99,11 @@ class Scheduler:
 
     def unknown_jobs(self) -> Mapping[int, str]:
         return {token: ids[0] for token, ids in self._state.unread.items()}
+
+    def ending_jobs(self) -> list[int]:
+        jobs, rows = self._state.jobs, where(self._state.jobs.stage == UNREAD)
+        tokens: list[int] = jobs.token.take(rows.take(jobs.busy.take(rows).argsort())).tolist()
+        return tokens
 
     def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         """All that hold. A barred worker gets no more draws, and those that it has are lost."""
@@ -163,9 +163,8 @@ class Scheduler:
         settling.settle(state, now)
         if state.limits.count:
             limits.review(state, now)
-        if is_reviewed := now >= self._review_at:
-            self._review(now)
-        elif now >= self._give_up_at:
+        is_reviewed = now >= self._reviews.due_at and self._reviews.advance(now)
+        if not is_reviewed and now >= self._give_up_at:
             self._silence.review(now)
         if is_swept := now >= self._sweep_at and state.jobs.count:
             hasty.hold_back(state, now)
@@ -183,8 +182,8 @@ class Scheduler:
         versions.after_dealing(state)
         self.judge.hold(self._dealer.supply, is_reviewed, now)
         changes, self._may_answer = state.journal.take(now), True
-        if self._may_tidy:
-            self._may_tidy = False
+        if self._reviews.may_tidy:
+            self._reviews.may_tidy = False
             upkeep.tidy(state)
         pause_s = QUIET_S if state.jobs.count else IDLE_S if state.workers.count else math.inf
         self._turn_at = now if changes else min(now + pause_s, self.closes_at)
@@ -211,26 +210,6 @@ class Scheduler:
         if state.has_preempting_jobs:
             preemption.review(state, dealer, waiting, now)
         self._swept_at, self._sweep_at = now, now + max(MIN_SWEEP_S, SWEEP_S_PER_DRAW * state.draws.count)
-
-    def _review(self, now: float) -> None:
-        state, groups = self._state, 0
-        resting.review(state, now)
-        self._silence.review(now)
-        hasty.review(state, running := lengths.Running.of(state))
-        if len(running.rows):
-            groups = lengths.review(state, running)
-        if state.jobs.count:
-            slow.review(state, running, now)
-            hangs.review(state, running, now)
-            if state.has_shard_workers:
-                run_ends.review(state, now)
-                lagging.review(state, running, now)
-            backups.review(state, running, now)
-            retries.widen_windows(state, now)
-            trials.review(state, now)
-        self._may_tidy |= self.judge.review(running, now)
-        pause_s = max(REVIEW_S_PER_DRAW * len(running.rows), REVIEW_S_PER_GROUP * groups)
-        self._review_at = now + max(pause_s, MIN_REVIEW_S)
 
     def on_saved(self, jobs: Tokens, number: int, now: float) -> None:
         self._state.journal.on_saved(self._state.jobs_of(jobs), number, now)
