@@ -7,6 +7,7 @@ import pytest
 from clippool.model.errors import Overloaded
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
+from clippool.protocol.admission.pacing import DEPTH_S, TOO_FAST
 from clippool.protocol.messages import Submit
 from clippool.reducer.lines import HOLD_S, MAX_RETRY_AFTER_S, MAX_WAIT_S, QUEUED, Lines
 from clippool.reducer.peers import Peers
@@ -53,6 +54,29 @@ def test_a_sweep_keeps_the_service_busy_with_a_short_queue_at_any_distance(trip_
         assert await service.sweep(2000) < 1.3 * 2000 * 0.004
         assert service.most_queued <= 2 * QUEUED
         assert service.lines.jobs_refused < 3 * 2000
+
+    run(scenario)
+
+
+@pytest.mark.slow
+def test_a_sweep_that_its_replicas_pace_waits_in_line_and_is_seldom_refused():
+    class Paced(Service):
+        """It admits 200 jobs a second."""
+
+        tries, full_at = 0, 0.0
+
+        async def submit(self):
+            self.tries += 1
+            async with self.lines.turn("team", "sweep", is_first=True):
+                await asyncio.sleep(0.004)
+                if self.full_at > self.now() + DEPTH_S:
+                    raise Overloaded(TOO_FAST, 2)
+                self.full_at = max(self.full_at, self.now()) + 1 / 200
+
+    async def scenario(_):
+        service = Paced(0, 0)
+        assert await service.sweep(4000) < 1.3 * 4000 / 200
+        assert service.tries < 4 * 4000
 
     run(scenario)
 

@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from clippool.model.errors import Overloaded
-from clippool.protocol.admission.pacing import RETRY_AFTER_S, TOO_FAST
+from clippool.protocol.admission.pacing import REFUSAL_HOLDS_S, RETRY_AFTER_S, TOO_FAST
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.reducer.tasks import resolve, within
 
@@ -70,7 +70,6 @@ class Lines:
             if not line.under_way and self._lines.get(name) is line:
                 del self._lines[name]
 
-        timer = None
         try:
             if len(line.waiting) * line.gap_s < MAX_WAIT_S / 2:
                 line.waiting.append(turn)
@@ -79,13 +78,23 @@ class Lines:
                     await within(MAX_WAIT_S, turn)
             if is_first and turn not in line.under_way:
                 raise self._refusal(line)
-            began_at, timer = self._now(), loop.call_later(HOLD_S, leave)
+        except BaseException:
+            leave()
+            raise
+        began_at, timer, rest_s = self._now(), loop.call_later(HOLD_S, leave), 0.0
+        try:
             yield
             line.note(min(self._now() - began_at, HOLD_S))
+        except Overloaded as error:
+            if str(error) == TOO_FAST:  # so would the next ones be, until the replicas have room again
+                line.note(rest_s := REFUSAL_HOLDS_S)
+            raise
         finally:
-            if timer:
-                timer.cancel()
-            leave()
+            timer.cancel()
+            if rest_s:
+                loop.call_later(rest_s, leave)
+            else:
+                leave()
 
     def _refusal(self, line: _Line) -> Overloaded:
         """Each is told a time of its own, and rather too early than too late, so that the line stays full."""
