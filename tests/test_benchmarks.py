@@ -52,6 +52,7 @@ ON_A_CLUSTER = {
     "continuous_backup.py": "cost 2 --shards 20 --seconds 1 --open-s 0.1 --runs 1 --only with",
     "exceptions.py": "2000",
     "inspect_cost.py": "1 2 1",
+    "lm_eval_cost": "3",
     "large_jobs.py": "--cpus {three_cores} --shards 200 --metrics 2 --groups 2",
     "main_job": "local {folder}/out --jobs 2 --shards 10 --workers 2 --slots 32 --mean-s 0.1 --reducers 1",
     "pauses.py": "uris --shards 2000 --settle-s 0.1",
@@ -76,11 +77,16 @@ COSTLY = {
     "burst_with_a_kill.py",
     "exceptions.py",
     "inspect_cost.py",
+    "lm_eval_cost",
     "report_cost.py",
     "small_paths.py",
 }
 LEFT_OUT = set() if os.environ.get("ALL_BENCHMARKS") == "1" else COSTLY
-NEEDS = {"inspect_cost.py": find_spec("inspect_ai"), "rollout_interfaces.py": which("curl")}
+NEEDS = {
+    "lm_eval_cost": find_spec("lm_eval"),
+    "inspect_cost.py": find_spec("inspect_ai"),
+    "rollout_interfaces.py": which("curl"),
+}
 NOT_RUN = {
     "absences": "it needs root, and waits out fixed absences",
     "crossed_draws": "it needs root, and a run long enough for its limit to be reached",

@@ -78,6 +78,8 @@ class ShardFunction(Preparing):
             for task in tasks.values():  # the harness processes them anew whenever it reads them
                 split = "test_docs" if task.has_test_docs() else "validation_docs"
                 setattr(task, split, partial(lambda documents: documents, task.eval_docs))
+                if type(task).doc_iterator is ConfigurableTask.doc_iterator:
+                    task.doc_iterator = partial(_documents_of, task)
         for task in tasks.values():
             if self._fewshot is not None and task.config.num_fewshot != 0:  # as in the harness, 0 stays
                 task.set_config("num_fewshot", self._fewshot)
@@ -195,6 +197,13 @@ class ShardFunction(Preparing):
                 raise Invalid(f"{name} has the filters {filters}, and no {chosen!r}")
         scored = (one for one in results["samples"][name] if one["filter"] == chosen)
         return InOrder({each: _score_of(one[each]) for each in metrics if each in one} for one in scored)
+
+
+def _documents_of(task: Any, *, samples: list[int] | None = None, **options: Any) -> Any:
+    """The harness would read the whole data set to find a shard's documents, twice for each shard."""
+    if not samples or options.get("world_size", 1) > 1:
+        return type(task).doc_iterator(task, samples=samples, **options)
+    return enumerate(task.eval_docs[at] for at in samples)
 
 
 def _score_of(value: Any) -> float | None:

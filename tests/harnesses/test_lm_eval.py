@@ -133,3 +133,25 @@ def test_a_misspelt_filter_is_the_workers_error(start, tmp_path, offline):
     (tmp_path / "echo.yaml").write_text(TASK.format("echo"))
     (tmp_path / "misspelt.py").write_text(MISSPELT)
     assert start("misspelt", **offline).wait() == 0
+
+
+READS = """
+import clippool, clippool.lm_eval, datasets
+from lm_eval.models.dummy import DummyLM
+from lm_eval.tasks import TaskManager
+
+manager = TaskManager(include_path=".", include_defaults=False)
+run = clippool.lm_eval.ShardFunction("long", lambda _: DummyLM(), documents_per_shard=2, task_manager=manager)
+params = run.spec("model")["params"]
+datasets.Dataset.__iter__ = None
+assert run(clippool.Shard("job", 3, 0, params, (0, 1))) == [{"exact_match": 0}, {"exact_match": 1}]
+"""
+
+
+@pytest.mark.slow
+def test_a_shard_reads_only_its_own_documents(start, tmp_path, offline):
+    rows = ({"question": f"q{at}", "answer": "lol" if at == 13 else "no"} for at in range(20))
+    (tmp_path / "long.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    (tmp_path / "long.yaml").write_text(TASK.format("long"))
+    (tmp_path / "reads.py").write_text(READS)
+    assert start("reads", **offline).wait() == 0

@@ -88,6 +88,7 @@ def _lose_unseated(state: State, rows: Array, written: Array, due_at: float) -> 
         reserved.size[run[at]], draws.is_follower[rest] = 0, True
         state.grant(rest, draws.worker[rows[like]], due_at)
         draws.owed[rest], draws.is_along[rest], draws.is_recorded[rest] = 0, True, True
+        draws.is_hurried[rest] = True  # so no order follows
         draws.told[rest], draws.cause[rest] = Happened.LOST, written["cause"][like]
         draws.age[rest] = np.nan_to_num(draws.age[rows[like]])
         state.vacate(rest)
