@@ -335,7 +335,7 @@ class Piece(Message, tag=117):
 # Reading
 
 # "more" and "more_short" ask for a later slice of the reports that "reports" and "progress" began to give.
-Detail = Literal["entry", "count", "progress", "reports", "more", "more_short"]
+Detail = Literal["entry", "count", "seen", "progress", "reports", "more", "more_short"]
 
 
 class ReadJob(Message, tag=13):

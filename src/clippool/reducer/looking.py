@@ -34,8 +34,12 @@ async def look(
 
     async def ask(detail: Detail, start: int) -> Closed | list[JobState]:
         request = partial(ReadJob, key=key, detail=detail, shard=shard, start=start, draw_sums=draw_sums)
+        if detail in ("progress", "reports") and shard is None:
+            return await ask_saved(
+                quorum, key, request, cells_in, brief=partial(ReadJob, key=key, detail="seen")
+            )
         if detail in ("progress", "reports"):
-            return await ask_saved(quorum, key, request, cells_in if shard is None else _rows_in)
+            return await ask_saved(quorum, key, request, _rows_in)
         return await quorum.ask(key, request, step_of)
 
     while True:

@@ -19,10 +19,11 @@ async def ask_saved(
     request: Callable[[int], Message],
     shown: Callable[[list[JobState]], Hashable],
     first: list[JobState] | None = None,
+    brief: Callable[[int], Message] | None = None,
 ) -> Closed | list[JobState]:
     """The answers of a quorum at one step, such that a quorum holds all that is `shown` of them together.
 
-    `first` are a quorum's answers to `request`, if the caller has them.
+    `first` are a quorum's answers to `request`, if the caller has them. `brief` asks for only that.
     """
 
     def likeness(states: list[JobState], one: JobState) -> Hashable:
@@ -34,10 +35,10 @@ async def ask_saved(
     states = first or await quorum.ask(key, request, step_of)
     while not isinstance(states, Closed) and any(shown([one]) != shown(states[:1]) for one in states[1:]):
         # Two that lack something agree only if they are alike. Else the call has them pull, and retries.
-        later = await quorum.ask(key, request, partial(likeness, states), by_rows=True)
+        later = await quorum.ask(key, brief or request, partial(likeness, states), by_rows=True)
         if not isinstance(later, Closed) and likeness(states, later[0]) is None:
             break
-        states = later
+        states = await quorum.ask(key, request, step_of) if brief else later
     return states
 
 

@@ -347,9 +347,11 @@ class Replica:
                 return Nothing()  # it may be decided already
             if not job or not job.entry:
                 return JobState(0)
-            if look.detail in ("progress", "reports") and job.has_changed_since_seal:
+            if look.detail in ("seen", "progress", "reports") and job.has_changed_since_seal:
                 return Nothing()
             table = job.table
+            if look.detail == "seen":
+                return JobState(job.step, seen=to_bitmap(table.seen_or_drawn()))
             entry = job.entry if look.detail == "entry" else None
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
             state = JobState(job.step, entry, redos, table.extent.complete, job.age_s(now))

@@ -80,7 +80,7 @@ class DrawnFold:
         self._shards, sizes = counts.nonzero()[0], sizes[counts]
         self._report = counts.cumsum() * counts - 1  # by shard
         starts = sizes.cumsum() - sizes
-        self._sent = None if spec.task else SentLosses(spec, draws, counted, self._shards, sizes)
+        self._sent = None if spec.task else SentLosses(spec, draws, counted, numbers, self._shards, sizes)
         self._listed_sizes = self._sent.sizes if self._sent and not spec.planned_rollouts else None
 
         def spread(values: NDArray[Any], blank: float) -> NDArray[Any]:

@@ -28,16 +28,22 @@ def are_plain(draws: Draws) -> bool:
 
 
 class SentLosses:
-    """Of the shards that count, in their order. `counted` has the places of their rollouts' scores."""
+    """Of the shards that count, in their order. `counted` has the places of their rollouts' scores.
 
-    def __init__(self, spec: Spec, draws: Draws, counted: Ints, shards: Ints, sizes: Ints) -> None:
+    `numbers` are those rollouts.
+    """
+
+    def __init__(
+        self, spec: Spec, draws: Draws, counted: Ints, numbers: Ints, shards: Ints, sizes: Ints
+    ) -> None:
         rows, self._spec, self._shards = draws.array, spec, shards
         self._size, self._starts = spec.most_rollouts or 1, sizes.cumsum() - sizes
-        self._numbers = numbers = rows["rollout"][counted].astype(np.intp)
+        self._numbers = numbers
         flags, is_later = rows["suspect"][counted], rows["draw"][counted] > 0
         is_conflicting, is_told = flags & int(Sent.CONFLICTING) > 0, flags & int(Sent.TOLD) > 0
         pending = ((rows["stage"] == int(Stage.DENIED)) & are_sent(rows)).nonzero()[0]
-        pending = pending[np.isin(rows["rollout"][pending] // self._size, shards)]
+        if len(pending):
+            pending = pending[np.isin(rows["rollout"][pending] // self._size, shards)]
         awaited = rows["rollout"][pending].astype(np.intp)
         self.are_conflicting, self._are_later = self._any(is_conflicting), ~self._any(~is_later)
         self.sizes = self._sizes(awaited)
