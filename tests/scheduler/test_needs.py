@@ -85,6 +85,19 @@ def test_a_goal_is_dealt_look_by_look_though_one_group_lags():
     assert is_whole(job)
 
 
+def test_a_last_try_reaches_a_proven_worker_though_unproven_ones_are_offered_it_first():
+    world = mixed(0, 1)
+    usual = world.draw
+    world.draw = lambda worker, shard, index, number: (
+        (None, 0.1) if shard == 1 and not number else usual(worker, shard)
+    )
+    job = world.submit(4, 1, max_attempts=2, **split(4))
+    world.run(1)
+    world.join(4, has=("disk",))
+    world.finish(most_s=60)
+    assert is_whole(job)
+
+
 def test_a_sweep_that_is_split_keeps_to_both_rules():
     world = mixed(3, 2, is_checked=False)
     jobs = [world.of_model(f"m{at}", 16, **split(16)) for at in range(8) for _ in range(2)]

@@ -28,6 +28,7 @@ from clippool.wire.fleet import Do
 
 TENURE, MIN_TURN_S = 10, 30.0
 GRACE_S = 3.0  # an idle worker waits for a claim that is held up for so long, and for a load's time
+ARRIVING_S, MAX_ARRIVING_S = 1.0, 10.0  # no claim is shared while more may be on their way, as in a sweep
 MAX_MOVES = 256  # of each sort, in one plan
 PAUSE_S_PER_MOVE = 1e-3
 LATE_LOADS, MIN_LATE_S, FIRST_LATE_S = 10, 60.0, 1800.0  # a load is given up after so many usual ones
@@ -60,6 +61,10 @@ class _Plan:
         is_first = are_first(jobs.affinity.take(own))
         self.keys, self.claim = jobs.affinity.take(own).compress(is_first), is_first.cumsum() - 1
         size, self._held = len(self.keys) + 1, placing.places_in(self.keys, workers.affinity)
+        ages_s = now - (jobs.ends_at - jobs.deadline_s).take(own)
+        self._may_share = (
+            totals(self.claim, (ages_s > MAX_ARRIVING_S) | (ages_s.min() > ARRIVING_S), size) > 0
+        )
         self._sizes = totals(self.claim, jobs.size.take(own), size)
         self._views, self._serves = self._look(supply), np.zeros(workers.capacity, bool)
         owners, is_plain = len(state.eligibility.owners) + 1, (jobs.affinity == 0) & (jobs.stage == ACTIVE)
@@ -118,7 +123,7 @@ class _Plan:
         """By claim. A guess may be wrong, so one that has been idle for a load's time joins any queue."""
         state, slots = self.state, self._slots
         lasts_s = self._loading_s + state.draw_s * (view.left - slots) / np.maximum(slots, 1)
-        is_queued = (view.wanted > slots) & (lasts_s + idle_s >= state.load_s)
+        is_queued = self._may_share & (view.wanted > slots) & (lasts_s + idle_s >= state.load_s)
         flags: Array = view.is_ready & ((self._servers < view.copies) | is_queued)
         return flags
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import ending, pace
+from clippool.scheduler import ending, pace, placing
 from clippool.scheduler.columns import NO_ROWS, Array, ranks, totals, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.state import State
@@ -40,30 +40,37 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
     asked, rows = waiting.compress(is_asked), waiting.compress(~is_asked & (draws.owed.take(waiting) == 0))
     busy = workers.busy - np.bincount(draws.worker[asked], minlength=workers.capacity)
     idle = np.maximum(np.minimum(workers.slots - workers.busy, np.floor(workers.allowance)), 0) * is_sound
-    idle[list(state.strikes.unfit)] = 0
-    has_work = matrix @ (np.bincount(jobs.audience, supply, matrix.shape[1]) > 0)  # by kind: it will be dealt
-    idle = (totals(workers.kind, idle, len(matrix)) * ~has_work) @ matrix
-    idle -= np.bincount(jobs.audience[draws.job[asked]], minlength=len(idle))
-    may_move = (idle.take(jobs.audience) > 0) & (supply == 0)
+    idle[list(state.strikes.unfit)] = idle[workers.is_switching | workers.is_cold] = 0
+    is_placed, queues, slots = placing.are_placed(state), jobs.audience, workers.slots
+    has_work = matrix @ (np.bincount(queues, supply * ~is_placed, matrix.shape[1]) > 0)  # by kind
+    idle *= ~has_work.take(workers.kind)  # those will be dealt
+    by_worker, idle = idle, totals(workers.kind, idle, len(matrix)) @ matrix
+    if is_placed.any():  # each such job has idle slots of its own, and a grant that awaits a load has no slot
+        queues = np.where(is_placed, len(idle) + np.arange(jobs.capacity), queues)
+        idle = np.append(idle, placing.count_holding(state, by_worker))
+        slots = slots * ~(workers.is_cold & workers.loads_first)
+    idle -= np.bincount(queues[draws.job[asked]], minlength=len(idle))
+    may_move = (idle.take(queues) > 0) & (supply == 0)
     # A stale grant is recalled at once if its worker has more than it needs, and else after a draw's length.
     latest = now - STALE_LEADS * pace.lead_s(state) - STALE_S
     stale_at = np.where(is_sound, latest - pace.mean_s(state) * (busy <= workers.target), np.inf)
+    stale_at[is_sound & workers.is_cold] = -np.inf
     worker, is_concerned = draws.worker.take(rows), np.zeros(workers.capacity, bool)
     is_concerned[worker.compress(draws.at.take(rows) < stale_at.take(worker))] = True
     if may_move.any():
         is_concerned[worker.compress(may_move.take(draws.job.take(rows)))] = True
-    if not len(rows := rows.compress((is_concerned & (busy > workers.slots)).take(worker))):
+    if not len(rows := rows.compress((is_concerned & (busy > slots)).take(worker))):
         return
 
     # A worker starts its most urgent grants first, and then its earliest. So these are from its last.
     rows = rows[np.lexsort((-draws.at[rows], draws.urgency[rows], draws.worker[rows]))]
     worker = draws.worker[rows]
     ahead = busy[worker] - 1 - ranks(worker)  # the draws that have or get a slot before it
-    has_no_slot = ahead >= workers.slots[worker]
+    has_no_slot = ahead >= slots[worker]
     is_needed = is_sound[worker] & (ahead < workers.target[worker]) & (busy > workers.target)[worker]
     is_wanted = has_no_slot & (draws.at[rows] < stale_at[worker] - pace.mean_s(state) * is_needed)
     if len(at := where(has_no_slot & ~is_wanted & may_move[draws.job[rows]])):
-        audience = jobs.audience[draws.job[rows[at]]]
+        audience = queues[draws.job[rows[at]]]
         order = np.lexsort((-ahead[at] / np.maximum(workers.slots[worker[at]], 1), audience))
         is_wanted[at[order]] = ranks(audience[order]) < idle[audience[order]]
     draws.is_recalled[rows[is_wanted]] = True
