@@ -43,3 +43,17 @@ def test_a_slow_worker_is_found_soon_after_a_takeover(moves_at):
     world.run(moves_at)
     world.new_leader(0.5)
     assert ever_slow(world, 15) == {0}
+
+
+def test_a_mended_worker_is_not_slow_again_for_the_draws_that_it_had_running():
+    def run_of(worker, _held):
+        is_slow = not worker and world.time < 40
+        return Run(4 * world.random.lognormvariate(-0.5, 1) * (6 if is_slow else 1))
+
+    world, changes = Script([64] * 6, run_of, turn_s=0.25), [[]]
+    world.submit(2000, 10)
+    while world.time < 150:
+        world.run(0.25)
+        if (slow := world.standing("slow")) != changes[-1]:
+            changes.append(slow)
+    assert changes == [[], [0], []]

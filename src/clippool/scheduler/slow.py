@@ -9,7 +9,8 @@ of H.
 
 A new leader *inherits* draws that have been running, and has not seen the brief ones before them end. In the
 time t that such a draw had run, its slot would have finished H(t / s) of those, so that is taken off E(s).
-Only so much is, since a draw that is far too old still shows its worker slow.
+Only so much is, since a draw that is far too old still shows its worker slow. A worker that is cleared
+inherits its own draws in the same way.
 """
 
 import math
@@ -45,8 +46,8 @@ def hazards(state: State, groups: Array, bins: Array) -> Array:
 
 
 def _inherited(state: State, some: Running) -> tuple[Array, Array]:
-    """Their places, and the bins of their ages when their workers came to this leader."""
-    came_s = state.workers.joined_at - state.workers.offset_s
+    """Their places, and the bins of their ages when their workers came to this leader, or were cleared."""
+    came_s = np.maximum(state.workers.joined_at, state.workers.cleared_at) - state.workers.offset_s
     ages_s = came_s.take(some.worker) - state.draws.began.take(some.rows)
     return (at := where(ages_s > 0)), bins_of(ages_s.take(at))
 
@@ -206,7 +207,7 @@ def _dispersions(state: State, own: Array, running: Running) -> Array:
 def clear(state: State, own: Array) -> None:
     """Their draws so far are no longer held against them."""
     workers = state.workers
-    workers.slowness[own], workers.finished[own] = 1, 0
+    workers.slowness[own], workers.finished[own], workers.cleared_at[own] = 1, 0, workers.heard_at[own]
     workers.late_s[own] = workers.expected[own] = workers.excused[own] = workers.is_odd[own] = 0
 
 

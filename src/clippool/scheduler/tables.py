@@ -247,6 +247,7 @@ class WorkerTable(Table):
     expected = column(np.float64, 0, len(SHIFTS))
     excused = column(np.float64)  # as `expected` of a sound worker, for draws that are a pause shorter
     late_s = column(np.float64)  # for each slot: how long its draws have been far too long, with no break
+    cleared_at = column(np.float64, -math.inf)  # when those were last forgotten
     is_odd = column(bool)
     is_watched = column(bool)  # it may soon be odd, so it is heard more often
     slowness = column(np.float64, 1)  # above 1 only while it is shown to be slow
