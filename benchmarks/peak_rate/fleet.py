@@ -8,7 +8,7 @@ import asyncio
 import mmap
 import secrets
 import time
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 import numpy as np
@@ -21,6 +21,7 @@ from clippool.wire.fleet import ANSWER, BRIEF, FRAME, Brief, Do, Happened, Hello
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 
 TICK_S, BIN_S, MAX_RUN_S, MAX_JOBS = 0.01, 0.1, 3600, 2**20
+DIAL_S = 0.01  # about what a handshake costs its caller
 STARTS, SAVES, FRAMES, SESSIONS, LATE_MS, BUSY = COUNTED = range(6)  # in each bin of time
 FREE, WAITING, RUNNING, ENDED = range(4)
 EVENT, HELD, ORDER = (np.dtype(layout.fields) for layout in (fleet.EVENT, fleet.HELD, fleet.ORDER))
@@ -76,11 +77,27 @@ class Board:
         self.surge[0] = 1
 
 
+class SharedAccess(Access):
+    _parse = cache(Access._parse)  # so all of a process's workers share a context for TLS
+
+
+class PacedLink(FleetLink):
+    """Real workers have a core each for their handshakes. These take turns, before their time-outs begin."""
+
+    _free_at = 0.0
+
+    async def _call(self, address):
+        if address.tls and self.is_down:
+            PacedLink._free_at = max(PacedLink._free_at + DIAL_S, time.monotonic())
+            await asyncio.sleep(PacedLink._free_at - time.monotonic())
+        return await super()._call(address)
+
+
 class Member:
     """One worker's connection and session."""
 
     def __init__(self, access, info, on_answer, on_reset):
-        self.info, self.link = info, FleetLink(access)
+        self.info, self.link = info, PacedLink(access)
         self.channel = self.link.channel(info.task, on_answer, on_reset)
         self.leader = self.session = self.sent = self.heard = 0
         self.beat_s = 1.0
@@ -91,7 +108,7 @@ class Fleet:
 
     def __init__(self, names, slots, mean_s, board, part):
         """`names` has each worker's name, task and zone."""
-        access, self._random = Access.of(None, None, None), np.random.default_rng()
+        access, self._random = SharedAccess.of(None, None, None), np.random.default_rng()
         self._usual_slots, self._mean_s, self._board, self._counts = slots, mean_s, board, board.counts[part]
         self._members = [
             Member(

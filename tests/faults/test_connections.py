@@ -9,6 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -121,7 +122,32 @@ def test_few_handshakes_are_under_way_and_addresses_take_turns(monkeypatch):
         assert (begun[1], len(begun)) == (500, handshakes.MAX_UNDER_WAY + 1)
 
     monkeypatch.setattr(handshakes, "HOLD_S", 600)
+    monkeypatch.setattr(handshakes, "LONG_WAIT_S", 600)
     asyncio.run(main())
+
+
+def test_a_crowd_of_twice_the_handshakes_that_can_be_made_has_none_made_in_vain(monkeypatch):
+    """One takes 10 ms, and its client then needs 0.2 s more of the second for which it waits."""
+
+    def begin(at):
+        waits.append(clock.now - at)
+        queue.end(begins[at])
+        return False
+
+    async def main():
+        for step in range(1000):
+            for at in step / 100, step / 100 + 0.001:
+                begins[at] = partial(begin, at)
+                queue.add("a crowd", begins[at])
+            clock.now = (step + 1) / 100
+            for at in [at for at in begins if at < clock.now - 1]:
+                queue.end(begins.pop(at))
+            await asyncio.sleep(0)
+
+    clock, queue, begins, waits = SimpleNamespace(now=0.0), handshakes.Handshakes(), {}, []
+    monkeypatch.setattr(handshakes, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    asyncio.run(main())
+    assert len(waits) >= 999 and max(waits) < 0.8
 
 
 BUFFERS = """

@@ -182,7 +182,7 @@ async def _serve(settings: ReducerSettings) -> None:
     await network.serve(node.listen_host, node.reducer_port(settings.index))
     tls = tls_context(settings.tls, ssl.PROTOCOL_TLS_SERVER, mutual=False) if settings.tls else None
     port = ClientPort(reducer, router, http.protocol, poller, tls, fleet)
-    clients = await Listener(port, port.openings_per_turn).listen(node.listen_host, node.port, LISTEN_BACKLOG)
+    clients = await Listener(port, port.accepts_per_turn).listen(node.listen_host, node.port, LISTEN_BACKLOG)
     stop = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop.set)
     loop.add_signal_handler(signal.SIGINT, stop.set)

@@ -18,6 +18,7 @@ from clippool.server.fleet import FleetConnection, FleetPort
 from clippool.server.handshakes import Handshakes
 from clippool.server.polling import Poller, receiver_of
 from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
+from clippool.server.presence import has_hung_up
 from clippool.server.routing import Response, Router, problem
 from clippool.server.stream import Stream
 from clippool.wire import gate
@@ -28,7 +29,7 @@ OPENING_TIMEOUT_S = 30
 EXTRA_TIMEOUT_S = 5  # the whole life of a connection past the clients' share of the files
 LOG_GAP_S = 30
 OPENING_S, TLS_OPENING_S = 0.0003, 0.002  # roughly the processor time for a new connection
-OPENING_SHARE, MAX_PER_TURN = 0.1, 16
+OPENING_SHARE, MAX_PER_TURN, CROWD_PER_TURN = 0.1, 16, 128
 MAX_OPENING_BYTES = 16 * 1024
 _UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped this header
 _FLEET_UPGRADE = re.compile(rb"\r\nupgrade: *%b\b" % re.escape(gate.PROTOCOL.encode()), re.IGNORECASE)
@@ -49,6 +50,7 @@ class ClientPort:
     tls: ssl.SSLContext | None
     fleet: FleetPort | None = None
     room: Room = field(default_factory=Room)
+    handshake_s: float = TLS_OPENING_S  # lately, by the clock. It depends on the host's choice of curve
     _logged_at: float = -math.inf
 
     def __post_init__(self) -> None:
@@ -60,7 +62,13 @@ class ClientPort:
     def openings_per_turn(self) -> int:
         """New connections get a share of a long turn, so that a surge does not shut out those who redial."""
         lag_s = self.reducer.peers.lag_s(self.reducer.name)
-        return min(1 + int(OPENING_SHARE * lag_s / (TLS_OPENING_S if self.tls else OPENING_S)), MAX_PER_TURN)
+        return min(
+            1 + int(OPENING_SHARE * lag_s / (self.handshake_s if self.tls else OPENING_S)), MAX_PER_TURN
+        )
+
+    def accepts_per_turn(self) -> int:
+        """A crowd must wait in `handshakes`, which sees who has left. The kernel's queue does not."""
+        return CROWD_PER_TURN if self.handshakes.is_busy else self.openings_per_turn()
 
     def note_refusal(self) -> Unavailable:
         error = Unavailable(f"this reducer's connections are near its limit of {limit():,} open files")
@@ -105,7 +113,7 @@ class _Opening(asyncio.Protocol):
         self._socket.abort()
 
     def _begin_tls(self) -> bool:
-        if self._socket.is_closing() or not self._port.tls:
+        if self._socket.is_closing() or has_hung_up(self._socket) or not self._port.tls:
             return False
         loop = asyncio.get_running_loop()
         self._task = loop.create_task(self._start_tls(self._port.tls))
@@ -127,7 +135,9 @@ class _Opening(asyncio.Protocol):
         """Give TLS the bytes that came before it began."""
         early, self._early = self._early, b""
         if not self._socket.is_closing():
+            began_at, port = time.monotonic(), self._port
             receiver_of(self._socket.get_protocol())(early)
+            port.handshake_s += (max(time.monotonic() - began_at, TLS_OPENING_S) - port.handshake_s) / 8
 
     def data_received(self, data: bytes) -> None:
         if self._port.tls and self._socket.get_protocol() is self:
