@@ -86,6 +86,17 @@ async def test_frames_past_the_limit_are_dropped_until_the_leader_catches_up(mon
 
 
 @scenario
+async def test_a_leader_hears_nothing_while_its_store_is_clogged(monkeypatch):
+    monkeypatch.setattr(leader.DrawStore, "is_clogged", is_clogged := Mock(return_value=True))
+    rig = Rig(monkeypatch)
+    sent = rig.hear(1, [0])
+    await until(lambda: is_clogged.call_count > 3)
+    assert not rig.scheduling.leaders["t"].scheduler.turns
+    is_clogged.return_value = False
+    await until(lambda: rig.answers["gate1"] == sent)
+
+
+@scenario
 async def test_a_scheduler_that_fails_is_replaced_and_its_jobs_are_asked_for_again(monkeypatch):
     monkeypatch.delenv(STOP_ON_ERROR)
     monkeypatch.setattr(scheduling, "RESTART_AFTER_S", 0.05)

@@ -152,6 +152,28 @@ def test_a_job_that_cannot_save_holds_up_no_other():
     assert answer(writer, writer.batch(MAP, 3)) == ({1: 2}, [])
 
 
+def test_saves_that_are_all_slow_are_soon_sent_only_once():
+    writer, now, tries = writer_of([1]), 0.0, []
+    for number in range(1, 11):
+        writer.write(changes(number, [(1, number, Stage.GRANTED)]))
+        batches = [batch for step in range(10) if (batch := writer.batch(MAP, now + step / 10))]
+        now += 1
+        assert answer(writer, batches[0], now=now)[0] == {1: number}
+        tries.append(len(batches))
+    assert tries[0] > 1 and set(tries[1:]) == {1}
+
+
+def test_it_is_clogged_by_what_waits_behind_a_batch_unless_that_cannot_be_saved(monkeypatch):
+    monkeypatch.setattr(writing, "CLOGGED_BYTES", 600)
+    writer, batches = writer_of([1]), []
+    for number in 1, 2:
+        writer.write(changes(number, [(1, 20 * number + at, Stage.GRANTED) for at in range(20)]))
+        batches.append(writer.batch(MAP, 0))
+        assert writer.is_clogged() == (number == 2)
+    answer(writer, batches[0], lambda _: Outcome.RETRY)
+    assert writer.has_unsaved() and not writer.is_clogged()
+
+
 def test_slow_replicas_get_no_repeats_and_then_one_batch():
     writer = writer_of([1])
     writer.write(changes(1, [(1, 0, Stage.GRANTED)]))

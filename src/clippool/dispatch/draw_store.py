@@ -58,6 +58,9 @@ class DrawStore:
         self._writer.write(changes)
         self._send()
 
+    def is_clogged(self) -> bool:
+        return self._writer.is_clogged()
+
     def drop(self, token: int) -> None:
         self._writer.drop(token)
 

@@ -130,10 +130,11 @@ class Leader:
     def _turn(self, now: float) -> None:
         self._turned_at, self._has_news, spent_s = now, False, self.spent_s
         self._turn_in(QUIET_TURN_S if self.jobs else self.scheduler.idle_s)
-        self._work(now)
-        if self._inbox:
+        if not (is_clogged := self._store.is_clogged()):  # or else its frames wait, and it grants less
+            self._work(now)
+        if self._inbox or is_clogged:
             self._has_news = True
-            self._turn_in(0)
+            self._turn_in(TURN_S * is_clogged)
         self._pace.note(self.spent_s - spent_s)
 
     def _work(self, now: float) -> None:

@@ -24,6 +24,14 @@ class Backlog(NamedTuple):
     scores: NDArray[np.float64] = np.zeros(0)
     text: NDArray[np.uint8] = np.zeros(0, np.uint8)
 
+    @property
+    def size_bytes(self) -> int:
+        return len(self.text) + self.scores.nbytes + self.rows.nbytes
+
+    def sizes(self) -> Ints:
+        """Of each row, in bytes."""
+        return text_sizes(self.rows) + 8 * self.metrics + DRAW.itemsize
+
     def plus(self, later: "Backlog") -> "Backlog":
         if not len(self.rows):
             return later
@@ -57,9 +65,9 @@ class Backlog(NamedTuple):
 
     def last_number_within(self, are_wanted: Flags, size_bytes: int) -> int | None:
         """Of the wanted rows that fit, though never less than the first's. None if all fit."""
-        if len(self.text) + self.scores.nbytes + self.rows.nbytes <= size_bytes:
+        if self.size_bytes <= size_bytes:
             return None
-        sizes = (text_sizes(self.rows) + 8 * self.metrics + DRAW.itemsize).compress(are_wanted)
+        sizes = self.sizes().compress(are_wanted)
         numbers = self.numbers.compress(are_wanted)
         if (over := int(sizes.cumsum().searchsorted(size_bytes, "right"))) == len(numbers):
             return None

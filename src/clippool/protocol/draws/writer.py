@@ -28,6 +28,7 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, TAKEOVER_S
 
 MAX_BATCH_BYTES = 4 * 2**20  # of rows, unless one turn's changes have more
+CLOGGED_BYTES = MAX_BATCH_BYTES // 4
 RECONCILE_FROM_FAILURE = 2
 PATIENCE = 4  # usual saves, before a repeat. An overloaded cluster would otherwise get everything twice
 NOT_OVER = np.iinfo(np.intp).max
@@ -39,6 +40,7 @@ _JOB = np.dtype(
         ("token", np.uint64),
         ("claim", np.intp),  # counts this writer's claims from 1, or is 0 while the handle is free
         ("saved", np.intp),  # the number of its last saved changes
+        ("sent", np.intp),  # likewise of its last batch
         ("over_in", np.intp),  # the number of the changes that ended it, until those are saved
         ("batch", np.intp),  # the serial of the one that it waits for, or 0
         ("due_at", np.float64),  # when it may be sent again
@@ -97,7 +99,7 @@ class Writer:
             self._jobs = np.concatenate([self._jobs, np.zeros_like(self._jobs)])
         handle = self._handles[token] = self._free.pop()
         head, self._claims = (key, nonce, epoch, generation, 0, 0, 0, metrics, False), self._claims + 1
-        self._jobs[handle] = head, token, self._claims, self._number, NOT_OVER, 0, 0, 0, False
+        self._jobs[handle] = head, token, self._claims, self._number, 0, NOT_OVER, 0, 0, 0, False
 
     def drop(self, token: int) -> None:
         """Its unsaved changes may or may not be saved."""
@@ -167,6 +169,17 @@ class Writer:
         self._drop_saved()
         return bool(len(self._backlog.rows)) or bool(self._are_unsaved().any())
 
+    def is_clogged(self) -> bool:
+        """Whether much waits for a batch, apart from the jobs that have failed to save.
+
+        With more, batches would be cut, and the ages that they hold back would cost ever more.
+        """
+        self._drop_saved()
+        if (backlog := self._backlog).size_bytes <= CLOGGED_BYTES:
+            return False
+        sent = np.where(self._jobs["failures"], NOT_OVER, self._jobs["sent"])
+        return bool(backlog.sizes() @ (backlog.numbers > sent.take(backlog.handles)) > CLOGGED_BYTES)
+
     def batch(self, partition_map: PartitionMap, now: float) -> Batch | None:
         """Call until it gives None."""
         self._drop_saved()
@@ -211,7 +224,7 @@ class Writer:
 
         self._serial += 1
         jobs["failures"][handles] += jobs["batch"].take(handles) > 0  # the last try timed out
-        jobs["batch"][handles] = self._serial
+        jobs["batch"][handles], jobs["sent"][handles] = self._serial, through.take(handles)
         first_s = max(TAKEOVER_S, PATIENCE * self._save_s)
         jobs["due_at"][handles] = now + self._waits_s(handles, first_s, max(first_s, CALL_TIMEOUT_S))
         claims, needed = jobs["claim"].take(handles), sizes // 2 + 1
