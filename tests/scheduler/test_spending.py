@@ -12,6 +12,7 @@ from clippool.model.draws import Stage
 from clippool.model.spending import total_of
 from clippool.protocol.job.outcome import conclude
 from clippool.protocol.reports.values import Reports
+from clippool.scheduler.replays import Replays, exhibit_of
 from clippool.wire.fleet import FRAME
 from clippool.worker import meters
 from clippool.worker.messages import Spent
@@ -114,6 +115,17 @@ def test_a_worker_that_has_forgotten_a_meter_begins_another(monkeypatch):
     assert spent(job)["calls"] == 6 and len(job.notes.total([]).spent) > 1
 
 
+def test_a_cross_check_is_charged_to_the_open_job_that_it_replays():
+    world = Spenders([2] * 3, "rollout", coin(0.2, 0.2))
+    world.finish(job := world.submit(8, close="hold"))
+    state = world.scheduler._state
+    check = Replays(exhibit_of(state, state.job_rows[job.token], 0), job.spec, None, 0, None, False)
+    assert check.begin(state, 1, 0, world.now)
+    world.until(lambda: not (check.advance(state, world.now) or check.job))
+    world.run(1)
+    assert spent(job) == world.true and world.true["calls"] > job.size + 3
+
+
 def lie_with(world, readings):
     def send(worker, frame, hello, send=world.send):
         if worker is world.workers[0] and not FRAME.struct.unpack_from(frame)[7]:
@@ -164,6 +176,7 @@ def test_a_job_starts_nothing_once_its_budget_is_spent_and_loses_no_draw(form, h
     closed = closed_by_budget(job)
     assert (closed.status, closed.result.closed_by, closed.result.estimate) == ("incomplete", "budget", None)
     assert (closed.result.spent, closed.result.unmetered_draws) == ({**world.true, "tokens": 0}, 0)
+    assert closed.result.rollouts_run == world.true["calls"]
     world.finish(other := world.submit(4))
     assert len(other.counted()) == other.size
 
@@ -174,7 +187,7 @@ def test_a_job_in_an_outage_spends_no_more_than_its_budget_on_trials():
     assert world.run(30) or world.true["calls"] == 8
 
 
-def job_cut_short(seed, shards=40, prices=(10, 1)):
+def job_cut_short(seed, shards=100, prices=(10, 1)):
     """Its error in standard errors, whether its interval covers, and its overshoot in rollouts a slot."""
     draw, mean_price = coin(0.3, 1.5, seed), 0.3 * prices[0] + 0.7 * prices[1]
     world = Spenders(

@@ -7,7 +7,7 @@ import pytest
 
 import clippool
 from tests import commands
-from tests.worker.crew import TIMEOUT_S, Crew
+from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 
 pytestmark = [pytest.mark.integration, pytest.mark.slow]
 
@@ -85,6 +85,17 @@ def test_a_budget_closes_a_job_as_incomplete_and_a_larger_one_carries_it_on(clus
         assert (last.closed_by, last.rollouts) == ("all_shards", 80)
         assert last.spent["tokens"] == 100 * (first.rollouts_run + last.rollouts_run) >= 8100
         assert "dollars must be a number from 0" in str([first.errors, last.errors])
+
+
+def test_a_held_job_whose_budget_is_spent_waits_for_close(cluster, tmp_path):
+    with hired(cluster, tmp_path, COSTLY, "--concurrency", "4") as crew:
+        job = crew.submit(8, budget={"tokens": 2800}, max_running=2, close="hold")
+        wait_for(lambda: (job.status().progress.spent or {}).get("tokens", 0) >= 2800)
+        assert job.wait(1).status == "running"
+        job.close()
+        with pytest.raises(clippool.Incomplete, match="its budget was spent"):
+            job.result(TIMEOUT_S)
+        assert job.status().result.spent["tokens"] == 100 * job.status().result.rollouts_run
 
 
 def test_a_team_says_what_its_own_rollouts_have_spent(cluster):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from clippool.model.censoring import Redos
 from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
-from clippool.model.draws import Draws
+from clippool.model.draws import DRAWS_FORMAT, Draws
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.note import Note
 from clippool.model.older_causes import with_older_causes
@@ -149,7 +149,8 @@ def _rollouts_run(sealed: Sealed) -> int | None:
     if not spec.task or sealed.entry.stored.format < 3:
         return None
     counted = sum(sealed.note.rollouts_run.values())
-    if spec.from_job or not len(rows):
+    # A table of draws misses none, and a report counts a partial shard's unbegun rollouts as unscored.
+    if spec.from_job or not len(rows) or sealed.entry.stored.format >= DRAWS_FORMAT:
         return counted
     reported = rollouts_run(rows["values"][:, :, 2], rows["unscored"], headline_column(spec))
     return max(counted, int(reported.clip(0, spec.most_rollouts or 10**9).sum()))
