@@ -142,8 +142,8 @@ class Peeks:
 
 def _peek(job_id: str, spec: Spec, figures: Figures, now: Moment) -> Peek:
     pooled = figures.pooled
-    coverages = [pooled.metrics[name].rollout_coverage or 0 for name in spec.metric_names]
-    coverages = coverages or [pooled.rollout_coverage or 0]
+    parts = map(pooled.metrics.get, spec.metric_names) if spec.metrics else [pooled]
+    coverages = [(one and one.rollout_coverage) or 0 for one in parts]  # with no score yet, it has no metrics
     now = now._replace(awaited=explaining.waiting_for(spec, spec.shards, coverages, False, None))
     outlook = forecast(spec, figures.arrivals, now)
     return replace(explaining.peek(job_id, spec, pooled, now.age_s), **outlook._asdict())
