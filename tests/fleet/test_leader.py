@@ -22,7 +22,7 @@ from tests.fleet.scenarios import scenario, until
 
 
 class Echo:
-    closes_at, take_awaited, idle_s = math.inf, list, 1.0
+    closes_at, take_awaited, ending_jobs, idle_s = math.inf, list, list, 1.0
 
     def __init__(self, leader_id, now):
         self.turns, self._unanswered, self.judge = [], None, MagicMock(found=[], probations={})
@@ -135,3 +135,18 @@ async def test_a_jobs_last_end_and_its_last_wait_each_get_a_turn_between_the_oth
     scheduler.closes_at = time.monotonic() + 0.05
     rig.scheduling.on_letters("gate1", relayed.encode(Frames("t", [link], [b"end"], {}, ends_a_job=True)))
     await until(lambda: rig.answers["gate1"] == [*sent, (link, b"end")] and scheduler.turn.call_count > 1)
+
+
+@scenario
+async def test_costly_turns_are_not_repeated_for_each_job_that_ends(monkeypatch):
+    monkeypatch.setattr(turns, "wait_s", lambda *_: 1000)
+    monkeypatch.setattr(leader, "QUIET_TURN_S", 1000)
+    rig, link = Rig(monkeypatch), 1 << GATE_SHIFT
+    rig.hear(1, [0], with_hellos=True)
+    led = rig.scheduling.leaders["t"]
+    led._busy_s = lambda: 100 * led.scheduler.turn.call_count
+    for _ in range(5):
+        rig.scheduling.on_letters("gate1", relayed.encode(Frames("t", [link], [b"end"], {}, ends_a_job=True)))
+        await until(lambda: led.scheduler.turn.call_count)
+        await asyncio.sleep(2 * leader.MIN_EXTRA_GAP_S)
+    assert led.scheduler.turn.call_count == 1

@@ -32,6 +32,7 @@ from clippool.scheduler.steered import Scheduler
 QUIET_TURN_S = 0.1  # with no news, while it has jobs
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
 MIN_EXTRA_GAP_S = 0.01
+EXTRA_SHARE = 0.1  # of a core. More extra turns would keep a busy leader from hearing of its saves
 MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
 
@@ -56,6 +57,7 @@ class Leader:
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
         self._extra_timer: asyncio.TimerHandle | None = None
+        self._extra_from = -math.inf
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
         self.spent_s = 0.0  # on turns, since its reducer last asked
         self._has_news = False  # so its next turn is due already
@@ -121,7 +123,13 @@ class Leader:
         """An extra turn, for which a job's result waits. The others keep their times."""
         if self._extra_timer:
             self._extra_timer.cancel()
-        self._extra_timer = self._loop.call_later(wait_s, self._contain, self._work)
+        self._extra_timer = self._loop.call_later(wait_s, self._contain, self._extra_turn)
+
+    def _extra_turn(self, now: float) -> None:
+        if now >= self._extra_from and not self._store.is_clogged():
+            spent_s = self.spent_s
+            self._work(now)
+            self._extra_from = now + (self.spent_s - spent_s) / EXTRA_SHARE
 
     def _queue_turn(self) -> None:
         self._has_news = True
