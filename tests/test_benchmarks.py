@@ -27,6 +27,8 @@ COMPUTING = {
     "scheduler_draws": "small 1 0 cost",
     "scheduler_evidence": "power 1 0 'half, in one job of 32 shards of 100'",
     "scheduler_lab": "0.001 1 0 1 0",
+    "scheduler_preemption": "1",
+    "scheduler_sweep": "1 1",
     "scheduler_turn": "20 8 1 3",
     "shard_functions": "nodes 2 4",
     "closing_draws": "400 --cells --no-budgets",
@@ -48,6 +50,7 @@ COMPUTING = {
 ON_A_CLUSTER = {
     "access.py": "1 0.01",
     "burst_with_a_kill.py": "--pairs 1 --jobs 2 --reducers 1",
+    "checkpoint_sweep.py": "2 1 1 0.1 0.01",
     "closing_burst": "sdk million --jobs 1 --reducers 1 --workers 2 --large 99 --settle-s 0.1",
     "continuous_backup.py": "cost 2 --shards 20 --seconds 1 --open-s 0.1 --runs 1 --only with",
     "exceptions.py": "2000",

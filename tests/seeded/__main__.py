@@ -19,12 +19,14 @@ from tests.seeded.schedule import Schedule, run_schedule
 from tests.seeded.singles import SinglesSchedule
 from tests.seeded.tasks import planted as in_tasks
 from tests.seeded.tasks.histories import HISTORIES
+from tests.seeded.tasks.placed import PlacedSchedule
 from tests.seeded.tasks.schedule import TaskSchedule
 from tests.seeded.zones import ResizingSchedule, ZonesSchedule
 
 ALL_BUGS = BUGS | in_tasks.BUGS
 KINDS = {
     "tasks": TaskSchedule,
+    "placed": PlacedSchedule,
     "reports": Schedule,
     "singles": SinglesSchedule,
     "holding": Holding,

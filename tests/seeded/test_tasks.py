@@ -7,6 +7,7 @@ import pytest
 from tests.seeded.loop import Violation
 from tests.seeded.schedule import run_schedule
 from tests.seeded.tasks import histories
+from tests.seeded.tasks.placed import PlacedSchedule
 from tests.seeded.tasks.planted import BUGS
 from tests.seeded.tasks.schedule import TaskSchedule
 
@@ -43,6 +44,12 @@ def test_every_promise_holds_under_random_faults(seed):
 def test_no_fault_changes_where_a_job_stops(seed):
     """Replay these with `--goals`."""
     assert run_schedule(seed, goals=True, kind=TaskSchedule)["results checked"]
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_every_promise_holds_with_affinities_needs_and_preemption(seed):
+    """Replay these with `--kind placed`."""
+    assert run_schedule(seed, kind=PlacedSchedule)["results checked"]
 
 
 @pytest.mark.parametrize("name", histories.HISTORIES)

@@ -27,7 +27,7 @@ from clippool.model.stop import Goal
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 DECLARED_SCORES = ("score_on_timeout", "score_on_error")
 _WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits", "budget")
-_PLACING_FIELDS = ("affinity", "needs", "group_needs", "preempts")
+_PLACING_FIELDS = ("needs", "group_needs", "preempts")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
 
 
@@ -88,7 +88,9 @@ class Submission(NamedTuple):
                 msgspec.structs.replace(self.spec, seed=source.seed) if self.spec.seed is None else self.spec
             )
         supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
-        supplied |= {name: getattr(source, name) for name in (*_WORKER_FIELDS, *_PLACING_FIELDS, "seeded")}
+        supplied |= {
+            name: getattr(source, name) for name in (*_WORKER_FIELDS, *_PLACING_FIELDS, "affinity", "seeded")
+        }
         kept = {"seed": source.seed if self.spec.seed is None else self.spec.seed}
         return _convert(supplied | self.given | kept | self._rollouts_from(source), Spec)
 
@@ -211,7 +213,10 @@ def _check(spec: Spec) -> None:
 
 
 def check_rollout_rules(spec: Spec) -> None:
-    """Refuses time-outs and scores that workers could not apply. `from_job` must have supplied its fields."""
+    """Refuses time-outs and scores that workers could not apply. `from_job` must have supplied its fields.
+
+    An affinity needs no task, since a connector's spec has one whoever runs the job.
+    """
     for name in (*_WORKER_FIELDS, *(one for one in _PLACING_FIELDS if getattr(spec, one))):
         if getattr(spec, name) is not None and not spec.task:
             raise Invalid(f"{name} needs a task: it applies to jobs that `clippool worker` runs")

@@ -182,11 +182,23 @@ def _check_loss(story, row, oracle):
         row.run and row.run.is_misfit,
         worker.died_at <= verdict.at,
         _was_needless(story, row, verdict),
+        _may_be_a_victim(story, row, verdict, oracle),
         worker.name in story.closed.job.result.convicted_workers or worker.has_lied,
         worker.troubles.seconds(*window) + oracle.muddles.seconds(*window) >= UNREACHED_S,
         oracle.bans.get(worker.name, [math.inf])[0] <= verdict.at,
     )
     require(any(reasons), "living worker given up", story, f"{row} on {worker.name} at {verdict.at:.3f}")
+
+
+def _may_be_a_victim(story, row, verdict, oracle):
+    """Of an open job of the same team and task, which preempts and has a higher priority."""
+    return row.cause == Cause.PREEMPTED and any(
+        one.spec.preempts
+        and one.spec.priority > story.spec.priority
+        and (one.owner, one.spec.task) == (story.owner, story.spec.task)
+        and one.accepted_at - LOOK_BACK_S <= verdict.at <= one.closed_at + LOOK_BACK_S
+        for one in oracle.stories.values()
+    )
 
 
 def _was_needless(story, row, verdict):

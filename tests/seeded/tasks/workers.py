@@ -13,6 +13,7 @@ from clippool.wire.work import WorkerInfo
 from clippool.worker.messages import Ended
 from tests.seeded.fakes import Weather
 from tests.seeded.loop import Loop
+from tests.seeded.story import require
 from tests.seeded.tasks.connection import stay_connected
 from tests.seeded.tasks.truth import Run, Spells
 from tests.worker.parts.virtual import VirtualWorker
@@ -47,7 +48,8 @@ class Worker:
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e4))
         run_id, slots = f"{world.random.getrandbits(32):x}", math.prod(shape)
         self.key = Runner(name, team or "", "", run_id, "code", runs_shards=form != "rollout").key
-        infos = [WorkerInfo(name, task, zone, slots, run_id=run_id, zone_is_host=False) for task in tasks]
+        traits = {"run_id": run_id, "zone_is_host": False, "has": fleet.has_of(name)}
+        infos = [WorkerInfo(name, task, zone, slots, **traits) for task in tasks]
         random = Random(world.random.getrandbits(64))
         if form == "rollout":
             self._virtual = VirtualWorker(infos, *shape, random, self._behave)
@@ -118,6 +120,8 @@ class Worker:
 
     def _behave(self, brief, grant):
         random, story = self._world.random, self._oracle.stories[key_of(brief.id)]
+        needs = story.spec.needs_by_group[story.spec.group_index()[grant.rollout // brief.per_shard]]
+        require(needs <= set(self._fleet.has_of(self.name)), "wrong worker", story, self.name)
         seconds = min(random.expovariate(1), 4) * story.mean_s * self.slowness
         end = Ended(0, 0, Happened.SCORED, [_score(random) for _ in brief.metrics or [""]])
         if self.lie is not None:
@@ -167,6 +171,9 @@ class Fleet:
     @property
     def living(self):
         return [one for one in self.workers.values() if one.loop.alive]
+
+    def has_of(self, name):
+        return ()
 
     def add(
         self, name=None, tasks=None, team=None, zone=None, shape=None, slowness=1, gate=None, form="rollout"
