@@ -23,6 +23,7 @@ from clippool.node import link
 from clippool.node.children import Backoff, running
 from clippool.node.config import Config
 from clippool.node.folder import OWED, DataFolder
+from clippool.node.vectors import numpy_environment
 from clippool.server.supervised import Request
 
 log = logging.getLogger(__name__)
@@ -103,7 +104,8 @@ class ReducerProcess:
 
     async def _run_once(self, supervision_id: str) -> int:
         command = [sys.executable, "-P", "-m", "clippool.server"]
-        env, lock_fd = ALLOCATOR | os.environ | {"OPENBLAS_NUM_THREADS": "1"}, self._folder.lock_fd
+        env = ALLOCATOR | numpy_environment() | os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+        lock_fd = self._folder.lock_fd
         ours, theirs = socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=ours)
         with theirs, contextlib.closing(writer):
