@@ -1,6 +1,6 @@
 """One job of a million shards of one rollout, as in a run over a data set. It should fill a large fleet.
 
-`--shards 2000000` is the largest job whose draws are single rollouts.
+`--each 2` makes it the largest job whose draws are single rollouts.
 """
 
 import time

@@ -27,6 +27,9 @@ from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD, 
 # A sealed job turns reports away, and clients then retry them. So a due job is sealed only when it can be
 # pooled soon. Heavy jobs are pooled in another process, and do not queue here.
 MAX_SEALED_WORK_S = 0.06
+# Behind so many due jobs, those with a task are sealed only a few at a time. No reporter waits for those, and
+# another task's job would wait for all of them to be pooled. See journal/5501.
+SWEEP, SWEEP_SEALS = 64, 4
 WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_REVIEWS = 500  # in one step, since a new epoch or a common deadline can change every open job
 MAX_DOUBLINGS = 3  # of any wait
@@ -276,7 +279,8 @@ class Proposer:
                 turn.is_summed = False
                 self._start(job, turn, now)
             else:
-                self._queue.add(key, job.entry.owner if job.entry else None, now)
+                owner, task = (job.entry.owner, job.spec.task) if job.entry else (None, None)
+                self._queue.add(key, owner, task, now)
             return
         if at < turn.wake_at:
             turn.wake_at = at
@@ -309,7 +313,8 @@ class Proposer:
         own.prepare(turn.submitted, now, insists=not job.entry and job.is_sealed)
         if _is_light(job):
             own.pool_ahead()
-            self._sealing.add(job.key, costs.pooling_s(job.spec, _weight(job)))
+            least_s = MAX_SEALED_WORK_S / SWEEP_SEALS if job.spec.task and len(self._queue) > SWEEP else 0
+            self._sealing.add(job.key, max(costs.pooling_s(job.spec, _weight(job)), least_s))
 
     def _keep_going(self, turn: Turn, own: Round, now: float) -> float:
         """Resend, send a heartbeat or give up, as is due. Returns when to look at the round again."""
