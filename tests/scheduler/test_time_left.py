@@ -107,8 +107,12 @@ def record(load, lengths, seed, **options):
     while not job.over_at:
         said.append((world.now, foretold(world, job).time_left_s))
         world.run(1 + len(said) // 40)
+    # The time is until its last shard. A job may then be held for a cross-check, and says so.
+    own = (one for one in world.starts if one.token == job.token and not one.is_trial)
+    ended_at = min(max(one.ended_at or math.inf for one in own), job.over_at)
+    said = [one for one in said if one[0] < ended_at]
     at, given = np.array(said, float)[np.linspace(0, len(said) - 1, 20).astype(int)].T
-    taken = job.over_at - at
+    taken = ended_at - at
     is_right = (abs(given - taken) < 3) | (taken / 2 < given) & (given < 2 * taken)
     return ~np.isnan(given), is_right, given / taken
 
@@ -135,6 +139,30 @@ def test_with_heavy_tails_a_time_that_is_given_is_seldom_wrong(lengths):
     ]
     is_given, is_right, _ = np.concatenate(runs, 1)
     assert is_given.any() and (is_given > is_right).mean() < 0.15
+
+
+def in_a_sweep(world):
+    return [submit(world, 120, affinity=f"checkpoint-{at // 2}") for at in range(12)][1]
+
+
+def under_a_rate(world):
+    def lend():
+        world.scheduler.allow("api", 1000, world.now + 5, world.now, per_s=4, permits=1)
+        world.at(world.now + 0.25, lend)
+
+    world.at(world.now, lend)
+    return submit(world, 200, 1, limits=("api",))
+
+
+def among_all_sizes(world):
+    return [submit(world, size) for size in (4000, 400, 40, 400)][1]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("load", [in_a_sweep, under_a_rate, among_all_sizes])
+def test_affinities_rates_and_mixed_sizes_get_a_right_time(load):
+    is_given, is_right, ratios = record(load, "even", 0)
+    assert is_given.mean() >= 0.5 and is_right[is_given].all() and 0.8 < np.nanmedian(ratios) < 1.25
 
 
 def test_a_job_with_no_worker_or_under_a_closed_limit_is_given_no_time():

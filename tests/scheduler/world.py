@@ -13,7 +13,7 @@ from clippool.model.draws import Stage
 from clippool.model.scopes import barred_from, is_barred
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler.interface import TURN_S, Messages
-from clippool.scheduler.steered import Scheduler
+from clippool.scheduler.scheduler import Scheduler
 from clippool.wire.fleet import Happened
 from tests.scheduler import store
 from tests.scheduler.fleet import Run, Worker

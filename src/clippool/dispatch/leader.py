@@ -27,7 +27,7 @@ from clippool.reducer import contained
 from clippool.reducer.process import Reducer
 from clippool.scheduler.columns import cut, sizes_of
 from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
-from clippool.scheduler.steered import Scheduler
+from clippool.scheduler.scheduler import Scheduler
 
 QUIET_TURN_S = 0.1  # with no news, while it has jobs
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves

@@ -13,7 +13,7 @@ from clippool.scheduler.checks import are_suspects
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.judge import Judge
 from clippool.scheduler.lengths import Running, bins_of
-from clippool.scheduler.listing import _are_live as are_live
+from clippool.scheduler.listing import are_live
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import OPEN
 from clippool.wire.fleet import Happened

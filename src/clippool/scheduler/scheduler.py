@@ -20,20 +20,25 @@ which come less often as the fleet grows.
 | Several draws of one call of a shard function | `runs`, `run_ends`, `lagging` |
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
+| What people are shown | `roster`, `census`, `listing`, `outlook` |
 | Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `checks`, `probation`, `judge` |
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
+from clippool.model.amendments import JobPlace
 from clippool.model.backlog import Backlog
 from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.model.fleet import Verdict, WorkerStatus
+from clippool.model.spec import key_of
+from clippool.model.steering import Queue, Running
 from clippool.model.views import RunningRollout
 from clippool.scheduler import (
     affinity,
     answering,
     backups,
+    census,
     endgame,
     goals,
     hasty,
@@ -46,6 +51,7 @@ from clippool.scheduler import (
     outlook,
     preemption,
     resting,
+    roster,
     sessions,
     settling,
     spending,
@@ -109,6 +115,21 @@ class Scheduler:
         """All that hold. A barred worker gets no more draws, and those that it has are lost."""
         self.judge.set_verdicts(verdicts, now)
         self._turn_at = now
+
+    def set_drained(self, names: frozenset[str], now: float) -> None:
+        """These workers finish what they run, and get no more."""
+        self._state.drains.set_names(names)
+        self._turn_at = now
+
+    def set_priority(self, place: JobPlace, priority: int, now: float) -> None:
+        """In place of its spec's, until its next `add`. It ignores a job that it does not have."""
+        state, jobs = self._state, self._state.jobs
+        for job in where((jobs.accepted_ms == place[0]) & (jobs.stage == ACTIVE)).tolist():
+            if key_of(jobs.id[job]) == place[1]:
+                jobs.priority[job], self._turn_at = priority, now
+                for shares in filter(None, [self._dealer.shares, *state.limits.shares]):
+                    shares.is_stale = True
+                self._sweep_at = min(self._sweep_at, self._swept_at + QUIET_S)
 
     def limit_uses(self, now: float) -> dict[str, limits.Use]:
         """By the name of each limit that its jobs name."""
@@ -223,7 +244,23 @@ class Scheduler:
         return sent
 
     def statuses(self, now: float) -> list[WorkerStatus]:
-        return listing.statuses(self._state, self.judge, now)
+        """Of the live workers."""
+        return [one for some in self.roster(now) for one in some if one.live]
+
+    def roster(self, now: float) -> Iterator[list[WorkerStatus]]:
+        return roster.statuses(self._state, self.judge, now)
+
+    def has_all(self, count: int) -> bool:
+        """Whether it has so many jobs, and has heard from every worker that has a draw of them."""
+        jobs, workers = self._state.jobs, self._state.workers
+        is_unheard = (workers.busy > 0) & (workers.kind == 0)
+        return bool(((jobs.stage == ACTIVE) & ~jobs.is_replay).sum() >= count and not is_unheard.any())
+
+    def queue(self, task: str, asked: census.Asked, tokens: Iterable[int] = ()) -> Queue:
+        return census.queue(self._state, task, asked, tokens)
+
+    def ps(self, task: str, asked: census.Asked, tokens: Iterable[int], now: float) -> Running:
+        return census.running(self._state, task, asked, tokens, now)
 
     def peers_of(self, asker: Asker) -> list[Mailbox]:
         return listing.peers_of(self._state, asker)
