@@ -20,6 +20,7 @@ from clippool.protocol.draws.answers import on_claim, on_get_draws
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import held_in
 from clippool.protocol.draws.intake import take_write
+from clippool.protocol.ingest import memory
 from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.outcome import pool_reports
 from clippool.protocol.job.redo_history import history_of
@@ -60,7 +61,7 @@ from tests.protocol.written import (
     write_of,
 )
 
-TAKEN, RETRY, FENCED, STALE, CLOSED, MALFORMED = Outcome
+TAKEN, RETRY, FENCED, STALE, CLOSED, MALFORMED, NO_ROOM = Outcome
 SPEC = {"task": "t:run", "rollouts_per_shard": 2, "value_range": (0, 1), "close": "auto", "min_coverage": 0.5}
 
 
@@ -300,7 +301,12 @@ def test_no_mangled_write_raises_and_a_replay_gives_the_same_table():
     assert (live.sealed(), live.promised) == (replayed.sealed(), replayed.promised)
 
 
-def test_uris_count_toward_the_memory_and_wait_when_it_is_full():
+@pytest.mark.parametrize("refusal", [RETRY, NO_ROOM])
+def test_uris_count_toward_the_memory_and_wait_when_it_is_full_unless_they_can_never_fit(
+    refusal, monkeypatch
+):
+    if refusal == RETRY:
+        monkeypatch.setattr(memory, "_is_stuck", lambda *_: False)
     cluster = Cluster.with_job(shards=100)
     state = cluster.replicas[A].state
     admitted = state.open_cells
@@ -308,8 +314,8 @@ def test_uris_count_toward_the_memory_and_wait_when_it_is_full():
     assert state.open_cells == admitted
     state.most_cells = 3000
     outcomes = [cluster.write([A], scores([at], uri=b"x" * 2000))[0] for at in range(200)]
-    taken = outcomes.index(RETRY)
-    assert set(outcomes[taken:]) == {RETRY}
+    taken = outcomes.index(refusal)
+    assert set(outcomes[taken:]) == {refusal}
     assert 3000 * 64 < taken * 2000 <= state.draw_bytes <= state.open_cells * 64 < 1.6 * 3000 * 64
     assert cluster.write([A], scores([199])) == [TAKEN]
     cluster.note(NAMES, Note(cancelled=True))
