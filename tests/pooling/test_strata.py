@@ -48,6 +48,13 @@ def test_a_group_that_few_workers_could_run_counts_whole_and_is_not_in_doubt(cpu
     assert np.median(widths) < 1.1
 
 
+def test_a_group_that_lags_keeps_its_planned_weight():
+    job = job_of(0, 5, 1, 800)
+    whole, cut = pooled(*job), pooled(*job, kept=slice(150, None))
+    assert cut.by_group["gpu"].coverage == 0.25 and cut.plain_mean > whole.estimate + 0.1
+    assert abs(cut.estimate - whole.estimate) < 2 * cut.stderr
+
+
 def test_the_same_reports_are_in_doubt_if_any_worker_could_have_run_them():
     job = job_of(0, 5, 1)
     assert np.ptp(pooled(*job, strata=()).interval) > 3 * np.ptp(pooled(*job).interval)

@@ -1,13 +1,18 @@
 """A rollout runs only on a worker that has what it needs. `Loader` checks that of every run."""
 
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from clippool.dispatch.record import Record
 from clippool.model.causes import Cause
 from clippool.model.spec import Spec
 from clippool.model.stop import Goal
+from clippool.protocol.job.outcome import conclude
+from clippool.protocol.reports.values import Reports
+from tests.protocol.drawn import sealed_of
 from tests.scheduler.agents import FORMS
 from tests.scheduler.evaluations import result_of
 from tests.scheduler.sweeps import Fleet, scores_in
@@ -147,6 +152,18 @@ def test_of_two_that_alone_can_run_a_group_neither_is_convicted_by_it():
     world.submit(240, 4, **groups)
     world.finish()
     assert not world.convictions
+
+
+def test_the_record_across_jobs_holds_nothing_against_the_sound_one_of_two():
+    world = mixed(0, 0, broken={1}, is_checked=False)
+    for has in ["gpu"] * 2 + ["cpu"] * 4:
+        world.join(32, has=(has,))
+    job = world.submit(240, 4, groups=split(240)["groups"], group_needs={"gpu": ("gpu",), "cpu": ("cpu",)})
+    world.finish()
+    record, names = SimpleNamespace(_doubts=SimpleNamespace(in_job=lambda fleet: frozenset())), {}
+    closed = conclude(sealed_of(job.spec, reports := Reports(draws=job.draws())), 3)
+    [(_, tally)] = Record._tallies(record, closed, reports, names)
+    assert {names[key] for key in tally["worker"].tolist()} == {"w2", "w3", "w4", "w5"}
 
 
 def test_needs_are_those_of_the_job_and_of_the_group():

@@ -32,7 +32,7 @@ def test_a_job_closes_as_its_last_draw_becomes_overdue(seed, is_read_again):
 
 def test_few_lengths_are_kept_and_they_follow_their_group_when_its_row_moves():
     state, chance, every = State(1, 0, 0), np.random.default_rng(0), []
-    state.groups.reserve(1, 1), state.groups.reserve(2, 1)
+    state.groups.reserve(state.job_row(1), 1), state.groups.reserve(state.job_row(2), 1)
     for turn in range(200):
         row = state.groups.first[2:3]
         every.append(seconds := chance.lognormal(2, 0.8, 250 + turn).astype(np.float32))

@@ -48,7 +48,7 @@ def review(state: State, dealer: Dealer, waiting: Array, now: float) -> None:
             now,
         )
         if state.has_affinities:
-            _clear(state, workers.is_switching & is_urgent.take(workers.next_job), is_lower, now)
+            _clear(state, workers.is_switching & is_urgent.take(workers.next_job, mode="clip"), is_lower, now)
 
 
 def _lacking(state: State, is_urgent: Array) -> Array:
