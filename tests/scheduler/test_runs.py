@@ -165,3 +165,25 @@ def test_the_replays_of_a_call_that_is_lost_among_them_count_as_runs():
         world.after(at, world.kill, number)
     world.finish()
     assert result_of(job).rollouts_run >= world.rollouts
+
+
+@pytest.mark.parametrize(("form", "lost"), [("generator", 2), ("list", 20)])
+def test_a_worker_that_dies_with_its_leader_loses_only_what_its_form_had_begun(form, lost, monkeypatch):
+    monkeypatch.setattr(runs, "MAX_MEMBERS", 8)
+    world = fleet([1] * 2, form, steady(10))
+    job, world.audit = world.submit(2, 20), lambda: None
+    world.after(15, world.kill, 0)
+    world.after(15, world.new_leader)
+    world.finish(most_s=1000)
+    assert len(job.lost) == lost
+
+
+def test_a_generator_that_is_stopped_in_its_first_set_up_loses_one_draw():
+    world = fleet([1], "generator", steady(1))
+    stall_once(agent := world.workers[0], 0)
+    job, world.audit = world.submit(1, 20), lambda: None
+    world.run(3)
+    agent.feed(agent.machine.abandon)
+    world.join(1)
+    world.finish()
+    assert len(job.lost) == 1

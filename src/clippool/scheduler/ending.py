@@ -8,11 +8,13 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import IS_SHORT, Stage
 from clippool.scheduler import families, records, scores, seeding
+from clippool.scheduler import runs as shard_runs
 from clippool.scheduler.columns import NO_ROWS, Array, sizes_of, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ENDED, NO_SEAT, QUEUED
+from clippool.scheduler.tables import ENDED, NO_SEAT, NO_SESSION, QUEUED
 from clippool.wire.fleet import Do, Happened
 
+FULL_SHARE = 0.75  # of a worker's seats. Generators' windows never come to so many
 _INHERITED = "job", "rollout", "group", "failures", "deaths", "has_failed", "run"
 
 
@@ -80,9 +82,9 @@ def _lose_unseated(state: State, rows: Array, written: Array, due_at: float) -> 
     An end must follow its grant by a turn, so they are granted now, with no order, and are then settled.
     """
     draws, runs, reserved, run = state.draws, state.runs, state.reserved, state.draws.run.take(rows)
-    is_list = ~state.workers.is_stepwise.take(draws.worker.take(rows)) | runs.is_whole.take(run)
     has_run = (draws.age.take(rows) > 0) | runs.has_begun.take(run)
-    at = where(is_list & has_run & (reserved.size.take(run) > 0))[::-1]
+    at = where(has_run & (reserved.size.take(run) > 0))[::-1]
+    at = at[_are_of_lists(state, rows[at])] if len(at) else at
     if len(at := at[np.unique(run[at], return_index=True)[1]]):
         rest, like = reserved.draw.take(reserved.rows_of(run[at])), at.repeat(reserved.size.take(run[at]))
         reserved.size[run[at]], draws.is_follower[rest] = 0, True
@@ -93,6 +95,15 @@ def _lose_unseated(state: State, rows: Array, written: Array, due_at: float) -> 
         draws.age[rest] = np.nan_to_num(draws.age[rows[like]])
         state.vacate(rest)
         draws.ended.add(rest)
+
+
+def _are_of_lists(state: State, rows: Array) -> Array:
+    """A worker that never greeted this leader shows its form only by having filled its seats."""
+    draws, workers, worker = state.draws, state.workers, state.draws.worker[rows]
+    is_full = np.bincount(draws.worker)[worker] > FULL_SHARE * shard_runs.MAX_MEMBERS
+    is_list = np.where(workers.session[worker] == NO_SESSION, is_full, ~workers.is_stepwise[worker])
+    flags: Array = is_list | draws.is_along[rows] & draws.is_follower[rows]
+    return flags
 
 
 def count_replays(state: State, heads: Array) -> None:

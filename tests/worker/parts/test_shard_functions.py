@@ -273,7 +273,15 @@ async def test_a_generator_that_has_read_no_seed_has_an_age_until_it_is_known_to
         assert await rig.ended(rows) == ["DENIED"] * 2
 
 
-@pytest.mark.parametrize("body", ["yield from [os._exit(1)]", "return (os._exit(1) for _ in range(3))"])
+@pytest.mark.parametrize(
+    "body",
+    [
+        "yield from [os._exit(1)]",
+        "return (os._exit(1) for _ in range(3))",
+        "return map(os._exit, [1] * 3)",
+        "yield from [os._exit(1) for _ in range(len(shard.rollout_seeds))]",
+    ],
+)
 async def test_a_generator_that_reads_no_seeds_loses_its_whole_shard_in_its_first_call(body):
     async with rig_of(f"def run(shard):\n    {body}", 1) as rig:
         assert await rig.ended(shard(rig, 3)) == ["LOST CRASHED"] * 3

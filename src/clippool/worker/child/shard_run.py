@@ -6,13 +6,14 @@ Then it waits at each `yield` until the next rollout is granted. Any other funct
 
 import asyncio
 import contextlib
+import dis
 import inspect
 import json
 import math
 import threading
 import traceback
 from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Iterator, Mapping
-from functools import partial
+from functools import lru_cache, partial
 from time import monotonic
 from types import CodeType
 from typing import Any
@@ -48,10 +49,14 @@ def form_of(function: Any) -> Form:
     return "list"
 
 
+@lru_cache(256)
 def _names_seeds(code: CodeType | None) -> bool:
-    """A generator that does not may run all its rollouts before its first `yield`, as a list does."""
-    inner = (one for one in code.co_consts if isinstance(one, CodeType)) if code else ()
-    return not code or "rollout_seeds" in code.co_names or any(map(_names_seeds, inner))
+    """Apart from their `len`. Any other may run all its rollouts before its first `yield`, as a list does."""
+    if not code:
+        return False
+    words = ["", "", *(one.argval for one in dis.get_instructions(code))]
+    is_named = any(word == "rollout_seeds" and words[at] != "len" for at, word in enumerate(words[2:]))
+    return is_named or any(_names_seeds(one) for one in code.co_consts if isinstance(one, CodeType))
 
 
 class ShardRun(Run):
