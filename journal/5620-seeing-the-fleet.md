@@ -9,19 +9,19 @@ The one read that existed, the list of workers, held the leader for 125 ms at th
 |---|---|
 | Counters that each turn keeps up | They cost every rollout something, and each new way for a draw to end must keep them right |
 | The jobs' replicas | They know grants, but not starts, slots or what workers have |
-| **One pass over the leader's columns, when asked** | Chosen. It costs nothing unused, and 2 ms for 400,000 draws |
+| **One pass over the leader's columns, when asked** | Chosen. It costs nothing unused, and 6 ms for 400,000 draws |
 
 `python -m benchmarks.fleet_reads` has 5,000 workers, 399,927 running rollouts and 2,000 jobs. These are ms of CPU in one piece, as the median and the worst of seven, on a shared machine.
 
 | Read | Before | After |
 |---|---|---|
-| `/metrics` | | 2.1, 2.9 |
-| `queue`, 1,000 jobs | | 2.6, 3.7 |
-| `ps`, 1,000 rows | | 4.8, 6.7 |
-| The time left | 2.7, 2.9 | 7.4, 12.7 |
-| The list of workers | 125, 134 | 6.7, 7.5 for its longest slice |
+| `/metrics` | | 5.8, 6.1 |
+| `queue`, 1,000 jobs | | 7.3, 7.8 |
+| `ps`, 1,000 rows | | 6.0, 6.1 |
+| The time left | 2.7, 2.9 | 9.1, 9.2 |
+| The list of workers | 125, 134 | 7.9, 8.2 for its longest slice |
 
-Slices do not make that list cheaper in all. Most of its cost is each worker's speed, which reads every running draw at 15 slownesses.
+Reading each worker's `has` is most of what `/metrics` costs: it took 2.1 ms without. Slices do not make that list cheaper in all. Most of its cost is each worker's speed, which reads every running draw at 15 slownesses.
 
 A real cluster then carried the same fleet, of stand-in workers, with all of it on three cores. A probe of the leader's `/livez` waited at most 67 and 92 ms with no reader, and 56 to 76 ms beside three calls a second of each list.
 It waited 151 ms beside peeks, which also pool their job on that node.

@@ -6,13 +6,13 @@ It takes 20 even moments of each job, for three seeds. A time is *wrong* if it i
 
 | Lengths | Before: given | wrong | After: given | wrong |
 |---|---|---|---|---|
-| Even | 80% | 38% | 72% | 1% |
-| Exponential | 94% | 41% | 50% | 3% |
-| Lognormal, σ = 1.2 | 92% | 46% | 25% | 3% |
-| Pareto, α = 1.3 | 78% | 51% | 15% | 4% |
+| Even | 82% | 39% | 74% | 0.3% |
+| Exponential | 95% | 40% | 50% | 2% |
+| Lognormal, σ = 1.2 | 91% | 48% | 22% | 4% |
+| Pareto, α = 1.3 | 85% | 50% | 23% | 6% |
 
 All shares are of all moments. So under Pareto's tail, a quarter of the few times that are given are still wrong: a sample seldom holds the draw that will decide.
-The rules were tuned on these loads and seeds. The jobs have only 32 to 600 rollouts, so the tail is a large part of each.
+The rules were tuned on these loads with other seeds. The jobs have only 32 to 600 rollouts, so the tail is a large part of each.
 
 The old forecast ran long with even lengths, since its mean counted unfinished draws' time, and was four times short under `max_running`. It knew nothing of tails.
 

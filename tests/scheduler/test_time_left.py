@@ -197,7 +197,9 @@ def test_a_job_whose_last_rollout_hangs_is_given_no_time():
 if __name__ == "__main__":
     for lengths in LENGTHS:
         for load in LOADS:
-            is_given, is_right, ratios = np.concatenate([record(load, lengths, seed) for seed in range(3)], 1)
+            is_given, is_right, ratios = np.concatenate(
+                [record(load, lengths, seed) for seed in range(3, 6)], 1
+            )
             shares = f"given {is_given.mean():4.0%}, wrong {(is_given > is_right).mean():4.0%}"
             print(
                 f"{lengths:12}{load.__name__:15}{shares}, median ratio {np.nanmedian(ratios):.2f}", flush=True
