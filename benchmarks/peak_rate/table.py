@@ -74,7 +74,7 @@ def show(options, marks, board, finals):
     )
     seconds = np.arange(zero_s, marks.ended_s - 1)
     print("thousands saved in each second:", *(f"{rate(at, at + 1) / 1000:.0f}" for at in seconds))
-    shares = (busy(at, at + 1).max() / options.workers / options.slots for at in seconds)
+    shares = (np.median(busy(at, at + 1)) / options.workers / options.slots for at in seconds)
     print("percent of the slots busy:", *(f"{100 * share:.0f}" for share in shares))
     show_waits("in the hold", *hold)
     if marks.fault:
@@ -89,8 +89,9 @@ def show(options, marks, board, finals):
         show_waits(f"from {SETTLED_S} s after it", healed_s + SETTLED_S, marks.ended_s)
         # Rollouts that began together end together, so starts dip again after an empty fleet has filled.
         for name, span in ("it began", (fault_s, healed_s)), ("it ended", (healed_s, marks.ended_s)):
-            starts = np.convolve(between(*span, STARTS).sum(0), np.ones(round(1 / BIN_S)), "valid") / normal
-            shares = busy(*span) / np.median(busy(*hold))
+            second = np.ones(round(1 / BIN_S))
+            starts = np.convolve(between(*span, STARTS).sum(0), second, "valid") / normal
+            shares = np.convolve(busy(*span), second * BIN_S, "valid") / np.median(busy(*hold))
             print(
                 f"after {name}, starts were at 90% {back_after(starts)}, and busy slots {back_after(shares)}"
             )
