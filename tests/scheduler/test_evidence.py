@@ -628,3 +628,11 @@ def test_a_job_waits_for_a_suspect_that_is_a_large_share_of_the_workers_of_its_a
     world.until(lambda: len(world.starts) == 180)
     world.worker(4000, "6")
     assert not replays_in(world) and world.finish() and replays_in(world)
+
+
+def test_a_new_fleet_of_a_few_sound_workers_is_seldom_checked():
+    def is_checked(seed):
+        world = fleet_of([2] * 4, zeros_from(None, 0.5), seed=seed, turn_s=0.25)
+        return world.finish(world.submit(20, 4), world.submit(20, 4)) and replays_in(world) > 0
+
+    assert sum(map(is_checked, range(20))) <= 3

@@ -22,7 +22,9 @@ from clippool.scheduler.tables import ACTIVE, JOB_MARKS, NO_LIMIT, UNREAD
 CONVICTED, USUAL_WORKERS = 18.0, 100  # the evidence that convicts, in a fleet of up to this size
 # The log of the fleet's size is added. A generator's shard is worth many replays, and their log is taken off.
 SUSPECTED, LEAST_SUSPECTED, NEW = 6.0, 3.0, 2.0  # the last is taken off for a worker with no record yet
-FEW_WORKERS = 8  # among so many it is taken off twice, since each can move even a small job far
+# Among a few workers, each can move even a small job far. So it is taken off twice, for a worker that has won
+# so much for each of its units.
+FEW_WORKERS, PLAIN = 8, 0.25
 CLEARED, MAX_SETS = math.log(10), 512  # a check ends once its suspect has lost so much, or is so long
 MILD = 0.5  # the boldest tilt whose losses clear a suspect
 MATCHED_SETS = 32  # or has always scored just as its controls, as with honoured seeds. No bet loses on a tie
@@ -40,7 +42,8 @@ def are_suspects(state: State) -> Array:
     """By account."""
     accounts, workers = state.accounts, state.workers
     least = np.full(accounts.capacity, SUSPECTED + math.log(max(workers.count, 1)))
-    least -= NEW * (1 + (workers.count <= FEW_WORKERS)) * (accounts.units < RECORD_UNITS)
+    is_plain = (accounts.level >= PLAIN * accounts.units) & (workers.count <= FEW_WORKERS)
+    least -= NEW * (1 + is_plain) * (accounts.units < RECORD_UNITS)
     if len(high := where((accounts.level >= LEAST_SUSPECTED) & (accounts.unit > 1))):
         forms = {(one.name, one.team): one.form for one in workers.info[workers.kind > 0]}
         is_cheap = [
@@ -132,6 +135,7 @@ class Checks:
                 self.end(account)
         # Replays have a `max_running` of their own, so they must not run beside their job's draws.
         is_early = (jobs.undealt == 0) & (jobs.max_running == NO_LIMIT) & (self._credit > MAX_CREDIT / 2)
+        is_early &= ~jobs.is_over_budget
         is_fit = is_moved & (is_early | (jobs.left == 0))
         if account not in self._checks and self._credit > 0 and (is_fit > is_free).any():
             job = where(is_fit)[jobs.size[is_fit].argmax()].item()
