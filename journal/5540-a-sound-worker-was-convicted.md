@@ -38,7 +38,7 @@ Three grades and continuous scores failed too, with up to 1,504. Over four kinds
 The time to catch a shift is unchanged: 115 s for 114 if half of the passes fail, and 179 s for three tenths (`scheduler_evidence power 8 200`).
 
 **What is left.** The readings bound a shift if one side's losses include the other's. If a worker loses only passes while the others lose as many failures, it does gain evidence, once that is over about 6% of the draws.
-And a CUSUM has false alarms in the end. In a lab that is about one for each billion draws, by the bound on its 14 bets, and fewer since lost draws are read kindly.
+And a CUSUM has false alarms in the end. In a lab, the bound on its 14 bets allows one in 230 million draws. There are fewer, since lost draws are read kindly.
 
 ## The same mistake in the test of slowness
 

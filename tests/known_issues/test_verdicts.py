@@ -11,6 +11,7 @@ from benchmarks.lost_draws import World, measure
 from benchmarks.scheduler_evidence import LARGE_SHARDS
 from clippool.model.causes import SUSPICIONS
 from clippool.pooling.killers import may_have_killed
+from clippool.scheduler import checks, ranks
 from tests.known_issues import scheduled
 from tests.pooling.test_replaced_workers import with_a_quick_worker
 from tests.pooling.worlds import holds
@@ -89,6 +90,17 @@ def test_waves_that_take_stand_ins_at_any_age_leave_no_draw_unknown():
     assert not may_have_killed(lost, np.arange(26) // 2, ages, np.zeros(26, bool), 1000).any()
 
 
-@known("a suspect is checked only once a job has ended, and a few shards raise no suspicion before")
+@known("a suspect is checked only once a job has dealt all of its shards")
 def test_a_broken_generator_of_a_few_large_shards_is_convicted_after_two():
     assert LARGE_SHARDS.run(200).delay <= 200
+
+
+@known(
+    "each reading takes all missing scores alike, and the worst case for each would cost most of the power"
+)
+def test_a_worker_that_loses_passes_while_the_others_lose_failures_gains_no_evidence():
+    random, block = np.random.default_rng(0), np.arange(3000).repeat(6)
+    scores, is_own = 1.0 * (random.random(len(block)) < 0.5), np.arange(len(block)) % 6 == 0
+    scores[(scores == is_own) & (random.random(len(block)) < 0.2)] = np.nan
+    won = ranks.winnings(block, scores, 0.0 * block, 0.0 * block + 1, is_own * 1, 2)
+    assert won[1].min(0).max() < checks.CONVICTED
