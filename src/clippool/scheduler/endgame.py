@@ -25,6 +25,7 @@ MAX_SHIFT = 0.25  # standard errors
 
 class Finishing(NamedTuple):
     due_at: float = math.inf  # when a job may next close without its last draws
+    sure_at: float = math.inf  # the same, of the jobs that need no further frame for that
     rows: Array = NO_ROWS  # the open draws of the jobs that have only a few left
 
 
@@ -96,7 +97,7 @@ def finish(state: State, has_backlog: bool, now: float) -> Finishing:
     draws.owe(hurried[draws.owed[hurried] == 0], Do.HURRY)
 
     due_at = _give_up_overdue(state, rows[may_spare[job] & (draws.told[rows] == Happened.STARTED.value)], now)
-    return Finishing(due_at, rows[is_last[job] & (draws.phase[rows] == OPEN)])
+    return Finishing(*due_at, rows[is_last[job] & (draws.phase[rows] == OPEN)])
 
 
 def awaited_seats(state: State, rows: Array) -> list[tuple[int, int]]:
@@ -107,27 +108,34 @@ def awaited_seats(state: State, rows: Array) -> list[tuple[int, int]]:
     return list(zip(workers.link[draws.worker[rows]].tolist(), draws.seat[rows].tolist(), strict=True))
 
 
-def _give_up_overdue(state: State, rows: Array, now: float) -> float:
-    """Of these running draws, if they are all that their job has left. Returns when it may next be time."""
+def _give_up_overdue(state: State, rows: Array, now: float) -> tuple[float, float]:
+    """Of these running draws, if they are all that their job has left. Returns the times of a `Finishing`."""
     draws, jobs, workers, worker = state.draws, state.jobs, state.workers, state.draws.worker[rows]
     # A hurried draw's end would have been heard, so it has run on since its worker's last frame.
     sent_at = workers.clock_s[worker] + np.nan_to_num(workers.offset_s[worker])
-    since_s = np.minimum(now - sent_at, workers.beat_s[worker] + state.turn_s)
-    since_s *= draws.is_hurried[rows] & (draws.owed[rows] == 0)
+    most_s = (workers.beat_s[worker] + state.turn_s) * (draws.is_hurried[rows] & (draws.owed[rows] == 0))
+    since_s = np.minimum(now - sent_at, most_s)
     ages_s, groups = (draws.age[rows] + since_s) / workers.slowness[worker], state.group_rows(rows)
     is_near = ages_s + AHEAD_S > state.overdue.earliest_s(groups)
     is_ready = np.bincount(draws.job[rows], is_near, jobs.capacity) == jobs.left
     if not len(at := where(is_ready[draws.job[rows]])):
-        return math.inf
-    rows, waits_s = rows[at], np.full(jobs.capacity, -math.inf)
-    np.maximum.at(waits_s, draws.job[rows], state.overdue.age_s(groups[at]) - ages_s[at])
+        return math.inf, math.inf
+    rows, waits_s, own_s = (
+        rows[at],
+        np.full(jobs.capacity, -math.inf),
+        state.overdue.age_s(groups[at]) - ages_s[at],
+    )
+    np.maximum.at(waits_s, draws.job[rows], own_s)
     for one in where(np.isfinite(waits_s) & (waits_s < 0)).tolist():
         own = rows[draws.job[rows] == one]
         if _can_spare(state, one, draws.group[own]):
             ending.give_up(state, ending.lose(state, own, Cause.OVERDUE, now))
         else:
             jobs.unspared[one] = len(own)
-    return now + float(waits_s[waits_s >= 0].min(initial=math.inf))
+    waits_s[waits_s < 0] = math.inf
+    due_at = now + float(waits_s.min())
+    waits_s[draws.job[rows[own_s * workers.slowness[worker[at]] > (most_s - since_s)[at]]]] = math.inf
+    return due_at, now + float(waits_s.min())
 
 
 def _can_spare(state: State, job: int, unknown: Array) -> bool:

@@ -82,7 +82,8 @@ class Scheduler:
         self._dealer, self._silence = Dealer(self._state), Silence(self._state, now)
         self._turn_at = self._sweep_at = self._swept_at = self._now = now
         self._finish_at, self._plan_at = math.inf, now
-        self._give_up_at, self._awaited = math.inf, list[tuple[int, int]]()
+        self._overdue_at = self._give_up_at = math.inf
+        self._awaited: list[tuple[int, int]] = []
         self._may_answer = False
         self.judge = Judge(self._state, now)
         self._reviews = Reviews(self._state, self._silence, self.judge, now)
@@ -196,8 +197,10 @@ class Scheduler:
         self._dealer.deal(now)
         if is_swept:
             self._sweep(now)
-        if is_swept or now >= self.closes_at:
-            self._finish_at, last = endgame.finish(state, bool(self._dealer.supply.any()), now)
+        if is_swept or now >= min(self._finish_at, self._give_up_at):
+            self._finish_at, self._overdue_at, last = endgame.finish(
+                state, bool(self._dealer.supply.any()), now
+            )
             self._give_up_at = self._silence.next_review_at(last, now) if len(last) else math.inf
             self._awaited = endgame.awaited_seats(state, last) if len(last) else []
         versions.after_dealing(state)
@@ -213,7 +216,7 @@ class Scheduler:
     @property
     def closes_at(self) -> float:
         """When a job may next end with no news, as its last draws are overdue or their workers are gone."""
-        return min(self._finish_at, self._give_up_at)
+        return min(self._overdue_at, self._give_up_at)
 
     def take_awaited(self) -> list[tuple[int, int]]:
         """The links and the seats of jobs' very last draws, if it has looked since the last call."""
