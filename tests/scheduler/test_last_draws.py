@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from clippool.scheduler import scheduler
+from clippool.scheduler import reviews
 from clippool.scheduler.silence import LEASE_S
 from tests.scheduler.fleet import Run
 from tests.scheduler.world import World
@@ -30,7 +30,7 @@ def test_only_the_seat_of_a_jobs_very_last_draw_is_awaited():
 
 @pytest.mark.parametrize("review_s", [3.0, 4.0])
 def test_the_worker_of_a_jobs_last_draw_is_given_up_as_its_lease_ends(monkeypatch, review_s):
-    monkeypatch.setattr(scheduler, "MIN_REVIEW_S", review_s)
+    monkeypatch.setattr(reviews, "MIN_PAUSE_S", review_s)
     world, job, worker = world_with_a_long_draw()
     worker.die()
     assert LEASE_S - 1 < world.until(lambda: job.lost) < LEASE_S + 0.2
