@@ -28,7 +28,12 @@ whose end was noticed only at the next review. Reviews come every 0.25 s there, 
 | The median | 0.089, 0.075 | 0.044 | 0.033 |
 | p99, of 100 to 170 jobs | 0.46, 0.37 | 0.30 | 0.15 |
 
-None of this chooses between outcomes: the same frames are heard, sooner. It costs the leader at most a few small turns for each job.
+None of this chooses between outcomes: the same frames are heard, sooner.
+
+**A mistake that only the full size showed.** We expected a few small turns for each job. In the whole lab they ran back to back, took 42% of the leader, and delayed results by up to 2 s.
+A draw that is not hurried, or whose worker is silent, does not age between frames. So it stayed just short of overdue, and asked for a turn every 10 ms, and among 2,000 jobs there always was one.
+Now only a draw that will be overdue with no further frame asks, and extra turns get a tenth of a core at most. With both, two small runs gave medians of 0.066 and 0.056 s, and p99s of 0.23 and 0.21.
+The machine's load was then 330, where it had been about 25, so they do not show what those two rules cost.
 
 **What is left.** Pooling a small job takes 12 ms here, where the same job takes 3 in a loop, since its code is cold. Two ends in one turn's time get no extra turn.
-A silence is still timed from when the leader read the last frame.
+In a tenth of the jobs, the last write waits 25 ms behind one that is in flight. A silence is still timed from when the leader read the last frame.
