@@ -243,7 +243,7 @@ def test_a_later_epochs_failure_does_not_replace_a_pass_that_max_would_keep(
         async with rig_of(source, 1) as rig:
             await rig.until(lambda: rig.leader.hello)
             params, rows = json.loads(Path("params.json").read_text()), []
-            while not rows or rows[0].outcome in ("HANDED_BACK", "DENIED"):  # while it loads its model
+            while not rows or rows[0].outcome in ("HANDED_BACK PREEMPTED", "DENIED"):  # while it loads
                 await rig.ended(rows := rig.add(1, params, timeout_s=LIMIT_S, **declared))
         return rows[0].outcome, rows[0].scores
 

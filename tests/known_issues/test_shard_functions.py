@@ -1,10 +1,29 @@
 """Open bugs of shard functions, and of jobs that run in blocks."""
 
+import asyncio
+
+import pytest
+
 from tests.known_issues.test_bounds import known
 from tests.scheduler.agents import losses_of
 from tests.scheduler.scripts import result_of
 from tests.scheduler.test_first_draws import fleet, steady
 from tests.scheduler.test_summaries import begin, reports_of, small_tables  # noqa: F401
+from tests.worker.parts.rig import rig_of
+from tests.worker.parts.test_shard_functions import shard
+
+
+@known("a generator that names its seeds may be setting up, until it reads one or yields")
+@pytest.mark.integration
+def test_a_generator_that_reads_no_seeds_loses_its_whole_shard_in_its_first_call(tmp_path, monkeypatch):
+    body = "seeds = shard.rollout_seeds; yield from [os._exit(1) for _ in range(len(seeds))]"
+
+    async def ends():
+        async with rig_of(f"def run(shard):\n    {body}", 1) as rig:
+            return await rig.ended(shard(rig, 3))
+
+    monkeypatch.chdir(tmp_path)
+    assert "DENIED" not in asyncio.run(ends())
 
 
 @known("a block's row has one length for all of its rollouts")

@@ -25,7 +25,7 @@ def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_poo
             events.append("|")
 
     asyncio.run(main())
-    assert "".join(events).replace("|", " ").split() == ["xxxx"] * 5
+    assert "".join(events).strip("|").split("|" * 7) == ["xxxx"] * 5
 
 
 def test_a_busy_loop_with_a_crowd_to_pool_still_has_the_turns_for_a_submit_before_its_repeat(monkeypatch):

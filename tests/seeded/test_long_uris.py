@@ -1,35 +1,40 @@
 """A job with a task whose `uri`s outgrow its replicas' memory."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
 
 from clippool.model.draws import Stage
 from tests.seeded.schedule import run_schedule
+from tests.seeded.tasks import rows
 from tests.seeded.tasks.history import History
 from tests.worker.parts import virtual
 
 pytestmark = pytest.mark.slow
 
 
-class Counted(Exception):
-    """Ends the schedule, whose oracle would want every `uri`."""
-
-
+@pytest.mark.parametrize("is_uneven", [False, True])
 @pytest.mark.parametrize("uri_chars", [20, 2000])
-def test_a_workers_scores_are_saved_without_the_uris_that_can_never_fit(monkeypatch, uri_chars):
+def test_a_workers_scores_are_saved_without_the_uris_that_can_never_fit(monkeypatch, uri_chars, is_uneven):
+    """Every promise holds, even if one replica has taken rows with the `uri`s that the others refused."""
+
     class WithLittleMemory(History):
         async def unfold(self):
             await self.begin(2, 0.2)
-            for process in self._world.processes.values():
+            for process in list(self._world.processes.values())[is_uneven:]:
                 process.reducer.state.most_cells, process.reducer.state.oldest_job_share = 500, 0
             await asyncio.sleep(45)
-            saved.extend(self.verdicts(Stage.SCORED) if self.story.closed else ())
-            raise Counted
+            assert self.story.closed and len(self.verdicts(Stage.SCORED)) >= 64
 
-    saved, linked = [], virtual.Linked
+        def expect(self, found):
+            sizes = {len(row.uri) for row in found if row.stage == Stage.SCORED}
+            assert sizes == ({20} if uri_chars == 20 else {0, uri_chars})
+
+    def check_as_if_short(story, row, others):
+        uri = row.uri.rstrip("x") or f"{story.id}/{row.rollout}/{row.draw}"
+        check_score(story, row._replace(uri=uri), others)
+
+    linked, check_score = virtual.Linked, rows._check_score
     monkeypatch.setattr(virtual, "Linked", lambda id, uri: linked(id, uri.ljust(uri_chars, "x")))
-    with suppress(Counted):
-        run_schedule(1, kind=WithLittleMemory)
-    assert len(saved) >= 64
+    monkeypatch.setattr(rows, "_check_score", check_as_if_short)
+    assert run_schedule(1, kind=WithLittleMemory)["results checked"]

@@ -14,6 +14,7 @@ def check(state: State) -> None:
     phase, is_seated, is_unsent = draws.phase, draws.seat != NO_SEAT, draws.owed == Do.GRANT.value
     # These need no seat, and are settled in the next turn. See `ending._lose_unseated`.
     is_unordered = ~is_seated & draws.is_along & (draws.told == Happened.LOST.value)
+    is_unordered &= draws.is_follower & (draws.run > 0) & (draws.number + 1 >= state.journal.number)
     is_awaited = _among(phase, QUEUED, RESERVED, LISTED, OPEN)
     runs, reserved = state.runs, state.reserved.draw[state.reserved.rows_of(np.arange(state.runs.capacity))]
     is_counted, holds_slot = draws.is_busy & (draws.run == 0), runs.worker > 0

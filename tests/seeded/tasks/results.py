@@ -7,7 +7,6 @@ from typing import NamedTuple
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
-from clippool.model.spending import has_reached
 from tests.seeded.story import require
 from tests.seeded.tasks.figures import wanted_shards
 from tests.seeded.tasks.rows import SLACK_S, check_rows, rows_of
@@ -181,7 +180,13 @@ def _check_close(story, outcomes):
         "map_ended": is_final and (not awaited or "close" in story.asked),
         "cancelled": "cancel" in story.asked and not (awaited and story.is_said_to_be_over),
         "stopped": is_final and story.spec.stop,
-        "budget": story.spec.budget and has_reached(story.closed.job.result.spent, story.spec.budget),
+        "budget": _has_spent_its_budget(story),
         "deadline": story.closed_at >= story.accepted_at + story.spec.deadline_s,
     }
     require(is_justified.get(cause), "early close", story, f"by {cause}, and awaits rollouts {awaited}")
+
+
+def _has_spent_its_budget(story):
+    """`spending` holds what a result says was spent against the calls that were made."""
+    spent = story.closed.job.result.spent or {}
+    return any(spent.get(unit, 0) >= most for unit, most in (story.spec.budget or {}).items())

@@ -140,12 +140,9 @@ def _check_age(story, row, rows):
     """A failure that may get a declared score is held back, and its draw lasts until it could be told."""
     ran_s = row.run.ran_s(story.closed_at) if row.run else 0
     if not row.run and row.worker.form == "list":  # a list also runs the rollouts that it had no seats for
-        call = (
-            one.run
-            for one in rows
-            if one.run and one.worker is row.worker and _shares_a_call(story, row, one)
-        )
-        ran_s = max((run.ran_s(story.closed_at) for run in call), default=0)
+        call = (one for one in rows if one.run and one.worker is row.worker and one.stage == Stage.LOST)
+        alike = (one for one in call if one.seconds == row.seconds and _shares_a_call(story, row, one))
+        ran_s = max((one.run.ran_s(story.closed_at) for one in alike), default=0)
     if row.run and row.run.ended_as(Happened.FAILED) and story.spec.score_on_error is not None:
         ran_s += PROBE_S
     require(

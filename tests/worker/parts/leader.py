@@ -50,8 +50,7 @@ class Row:
 
     @property
     def outcome(self):
-        is_plain = not self.cause or self.kind is Happened.HANDED_BACK
-        return self.kind and (self.kind.name if is_plain else f"{self.kind.name} {self.cause.name}")
+        return self.kind and (self.kind.name if not self.cause else f"{self.kind.name} {self.cause.name}")
 
 
 @dataclass

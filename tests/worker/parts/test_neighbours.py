@@ -363,7 +363,7 @@ async def test_a_job_that_keeps_crashing_its_process_is_kept_from_other_jobs_unt
             neighbour = await rig.started(rig.add(params="await until('never')"))
             rig.leader.queue.append(row)
             await rig.ended([row])
-        assert [row.outcome for row in crashers] == ["FAILED CRASHED", "FAILED CRASHED", "HANDED_BACK"]
+        assert [row.outcome for row in crashers] == ["FAILED CRASHED"] * 2 + ["HANDED_BACK PREEMPTED"]
         assert neighbour[0].kind is None
         rig.leader.order(Do.STOP, neighbour[0])
         await rig.ended(neighbour)

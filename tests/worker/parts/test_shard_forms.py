@@ -97,7 +97,7 @@ async def test_a_shard_function_takes_no_concurrency():
 
 
 async def once_loaded(rig, params, job):
-    while (row := (await shard_of(rig, params, id=job))[0]).outcome in ("DENIED", "HANDED_BACK"):
+    while (row := (await shard_of(rig, params, id=job))[0]).outcome in ("DENIED", "HANDED_BACK PREEMPTED"):
         pass
     return row
 
