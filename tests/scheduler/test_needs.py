@@ -90,16 +90,18 @@ def test_a_goal_is_dealt_look_by_look_though_one_group_lags():
     assert is_whole(job)
 
 
-def test_a_last_try_reaches_a_proven_worker_though_unproven_ones_are_offered_it_first():
+@pytest.mark.parametrize("is_split", [True, False])
+def test_a_last_try_reaches_a_proven_worker_though_unproven_ones_are_offered_it_first(is_split):
     world = mixed(0, 1)
+    world.submit(4, 1, close="hold", **split(4))
     usual = world.draw
     world.draw = lambda worker, shard, index, number: (
-        (None, 0.1) if shard == 1 and not number else usual(worker, shard)
+        (None, 0.1) if shard == 1 and not number and world.running.max_attempts == 2 else usual(worker, shard)
     )
-    job = world.submit(4, 1, max_attempts=2, **split(4))
+    job = world.submit(4, 1, max_attempts=2, **split(4) if is_split else {})
     world.run(1)
     world.join(4, has=("disk",))
-    world.finish(most_s=60)
+    world.finish(job, most_s=60)
     assert is_whole(job)
 
 

@@ -277,7 +277,7 @@ class Dealer:
             has_others = placing.have_others(state, rows[again], worker[again], are_sound(state))
             is_kept[again] = retries.may_run_on(state, rows[again], worker[again], has_others, now)
             # Only the workers of a later pool may be allowed it.
-            passed = again[~is_kept[again] & placing.are_placed(state)[job[again]]]
+            passed = again[~is_kept[again]]
             self._reruns = np.append(self._reruns, rows[passed])
             np.add.at(self.supply, job[passed], 1)
         return rank - reruns, is_kept
