@@ -22,6 +22,8 @@ The first test's runs here failed on its count of calls. That its time-outs had 
 | Two calls had one `attempt` | A call that begins at rollout i adds 1,000 i | Large numbers |
 | `rollouts_run` lacked a lost call's replays | They count when its head is lost | It counts some that had not yet run |
 
+The second change at first made a wrong answer of its own, which an independent check found. A worker that had never greeted a new leader passed for a list, and so did a generator that was stopped in its first set-up. Their whole shards were listed as lost, with ages. A list must now show itself.
+
 A generator that names its seeds, but runs its rollouts before it reads them, still cannot be told from one that is setting up.
 
 **A limited job whose last worker was slow** started nothing for two reasons. Its demand was not sent to the limit's keeper, and other jobs took the whole limit before the slow workers were dealt to.
