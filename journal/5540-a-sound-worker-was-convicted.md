@@ -50,4 +50,6 @@ Each odd worker's draws then left the hazard, and the rest looked worse.
 Exact delayed entry, which counts only the time since the takeover, would be blind to a slow worker whose slots are all full of old draws. So an inherited draw is credited with the ends that its slot should have had, up to two.
 No sound worker was slow in six seeds, and a slow one is found within 15 s of a takeover. A worker that was cleared had the same fault, and was slow again at the next review.
 
+Four new seeds, with the lab's own share of broken workers, convicted all four of those and no other, and held no job for over a second.
+
 The fleet's record was not changed. It already swaps a stand-in for a draw that outlasted the lost one, and it convicts nobody.
