@@ -18,7 +18,7 @@ from clippool.reducer.process import Reducer
 from clippool.server import screening
 from clippool.server.auth import REPORTERS
 from clippool.server.bodies import SLICE_BYTES, Body, slices
-from clippool.server.calls import no_room
+from clippool.server.calls import SMALL_BYTES, no_room
 from clippool.server.descriptors import Room
 from clippool.server.packed import check_records, save_records
 from clippool.server.polling import READ_BYTES, Poller
@@ -39,8 +39,8 @@ from clippool.wire.stream import (
     encode,
 )
 
-MAX_CALLS_PER_STREAM = 10_000
 CALLS_PER_TURN = 64  # that one stream may start. The rest wait, so that other clients are served in between
+MAX_UNSTARTED = 20_000
 IDLE_S = 2  # after this, with no call in flight, a stream may be closed to make room
 _CLEAR = with_length(encode(Clear()))
 
@@ -219,7 +219,6 @@ class Stream(Framed):
                         and not screening.passes(self._reducer.jobs, caller, request.rows, request.metrics)
                     )
                 ):
-                    self._check_room("POST")
                     self._spawn(self._save_with_specs(request, caller, len(frame)))
                     return
                 source, done = caller.source(request.worker), partial(self._saved, request.id)
@@ -228,9 +227,7 @@ class Stream(Framed):
                     self._set_polled(True)
             elif isinstance(request, Call):
                 self._set_polled(False)
-                self._check_room(request.method)
-                self._unstarted.append(request)
-                self._start_calls()
+                self._take_call(request, len(frame))
             elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
             elif not request.id and (reason := self._reducer.status.why_avoided()):
@@ -241,9 +238,15 @@ class Stream(Framed):
             self._router.note_refused(error, "stream", self._credential, self._address)
             self._answer(request.id, problem(error))
 
-    def _check_room(self, method: str) -> None:
-        if len(self._calls) + len(self._unstarted) >= MAX_CALLS_PER_STREAM:
-            raise no_room(method, f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
+    def _take_call(self, call: Call, size_bytes: int) -> None:
+        """A large one starts at once, since `Calls` counts only those that have."""
+        if size_bytes > SMALL_BYTES:
+            self._spawn(self._serve(call))
+        elif len(self._unstarted) >= MAX_UNSTARTED:
+            raise no_room(call.method, f"a connection may have {MAX_UNSTARTED} calls that have yet to start")
+        else:
+            self._unstarted.append(call)
+            self._start_calls()
 
     def _start_calls(self) -> None:
         while self._unstarted and self._started < CALLS_PER_TURN:

@@ -8,7 +8,7 @@ from clippool.client.transport.link import Transport
 from clippool.model import limits
 from clippool.wire.stream import Call
 
-MAX_CANCELLED = 1000  # that a node still holds, of the 10,000 calls that it allows a connection
+MAX_CANCELLED = 1000  # that a node still holds, of the 50,000 calls that it allows a token
 MIN_HOLD_S = 0.05
 UNSEEN_S = 10  # an answer that is due so long before the wait's end is followed by another
 
