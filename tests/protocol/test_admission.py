@@ -11,7 +11,7 @@ from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.admission.capacity import FIRST_SPEED_PER_CORE, WORK_PER_SYSTEM_CALL, Capacity, Usage
 from clippool.protocol.admission.pacing import Admission, Led
 from clippool.protocol.consensus.state import State
-from clippool.protocol.job.work import work_of
+from clippool.protocol.job.work import CLOSING_WORK, OPENING_WORK, work_of
 from clippool.protocol.messages import Decide, Pace
 from clippool.protocol.reports.values import NO_REPORTS, Entry
 
@@ -221,5 +221,17 @@ def test_a_sweep_leaves_room_for_its_teams_other_tasks_and_many_tasks_leave_room
         pass
     assert all(reducer.submit(of("other"), "greedy") for _ in range(50))
     assert not reducer.submit(of("sweep"), "greedy")
-    assert not all(reducer.submit(of(f"t{number}"), "greedy") for number in range(1000))
+    assert not all(reducer.submit(of(f"t{number}"), "greedy") for number in range(4000))
     assert all(reducer.submit(of("sweep"), "modest") for _ in range(50))
+
+
+def test_a_job_with_a_task_pays_for_its_close_when_that_comes():
+    sweep, other = (Spec(50, 3600, rollouts_per_shard=1, task=f"evals:{task}") for task in ("sweep", "other"))
+    reducer, work = Reducer(), FIRST_SPEED_PER_CORE * TICK_S
+    assert work_of(sweep) == OPENING_WORK and work_of(sweep, 0) == OPENING_WORK + CLOSING_WORK
+    assert reducer.submit(sweep)
+    for _ in range(round(10 / TICK_S)):
+        reducer.state.unpaid_work[None, sweep.task] = 1.2 * work
+        reducer.observe(Usage(TICK_S, work, 1, 0, 0.1))
+    assert not reducer.submit(sweep)
+    assert all(reducer.submit(other) for _ in range(50))

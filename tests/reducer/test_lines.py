@@ -7,7 +7,8 @@ import pytest
 from clippool.model.errors import Overloaded
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
-from clippool.protocol.admission.pacing import DEPTH_S, TOO_FAST
+from clippool.protocol.admission.pacing import DEPTH_S, TOO_FAST, Admission
+from clippool.protocol.job.work import CLOSING_WORK
 from clippool.protocol.messages import Submit
 from clippool.reducer.lines import HOLD_S, MAX_RETRY_AFTER_S, MAX_WAIT_S, QUEUED, Lines
 from clippool.reducer.peers import Peers
@@ -96,6 +97,19 @@ def test_submits_that_hang_hold_up_others_briefly_and_none_waits_past_the_limit(
         assert ends[1::2] == [None] * 50 and isinstance(ends[-2], Overloaded)
         assert not lines._lines
 
+    run(scenario)
+
+
+def test_each_replica_charges_a_job_with_a_task_for_its_close(monkeypatch):
+    async def scenario(world):
+        asked = Submission.of(Spec(2, 600, task="t:f"))
+        await world.call(lambda reducer: reducer.jobs.submit("job", asked, "team"), "n1/0")
+        await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
+        await asyncio.sleep(1)
+        unpaid = [one.reducer.state.unpaid_work for one in world.processes.values()]
+        assert unpaid == [{("team", "t:f"): CLOSING_WORK}] * 3
+
+    monkeypatch.setattr(Admission, "_charge_closes", lambda _: None)
     run(scenario)
 
 

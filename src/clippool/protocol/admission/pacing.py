@@ -105,6 +105,20 @@ class Admission:
         repaid = min(self._owed, max(earned / 2, self._own_tokens + earned - most))
         self._owed -= repaid
         self._own_tokens = min(self._own_tokens + earned - repaid, most)
+        self._charge_closes()
+
+    def _charge_closes(self) -> None:
+        """Those of jobs with a task. They cannot be refused, so they leave the others their leeway."""
+        unpaid, self._state.unpaid_work = self._state.unpaid_work, {}
+        least = min(self._own_tokens, -TASK_LEEWAY / 2 * self._depth)
+        for (owner, task), work in unpaid.items():
+            self._count(work)
+            self._own_tokens = max(self._own_tokens - work / self._jobs_per_own_job, least)
+            self._note_paid(owner, task, work / self._jobs_per_own_job)
+
+    def _note_paid(self, owner: str | None, task: str | None, work: float) -> None:
+        self._recent[owner] = self._recent.get(owner, 0) + work
+        self._recent_by_task[owner, task] = self._recent_by_task.get((owner, task), 0) + work
 
     @property
     def is_surge(self) -> bool:
@@ -141,9 +155,7 @@ class Admission:
             return Busy(detail, RETRY_AFTER_S, 0 if short_of else REFUSAL_HOLDS_S, counted)
         self.jobs_admitted += 1
         self._own_tokens -= self._instalment(spec)
-        self._recent[owner] = self._recent.get(owner, 0) + self._instalment(spec)
-        paid = self._recent_by_task.get((owner, spec.task), 0)
-        self._recent_by_task[owner, spec.task] = paid + self._instalment(spec)
+        self._note_paid(owner, spec.task, self._instalment(spec))
         if not self.is_surge:  # outside a surge, cap the debt that a later surge would have to repay
             self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
         self._owed += work_of(spec) - self._instalment(spec)

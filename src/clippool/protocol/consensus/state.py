@@ -137,6 +137,7 @@ class State:
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
         self.open_cells = self.large_cells = self._closed_work = 0
+        self.unpaid_work: dict[tuple[str | None, str], int] = {}  # of closes, by owner and task
         self.most_cells = math.inf  # past this, a job's first single rollouts wait for other jobs to close
         self.oldest_job_share = (
             0.0  # of `most_cells`: what the oldest job with single rollouts may always take
@@ -282,6 +283,9 @@ class State:
                 self.amendments.unerased.add(job.key)
             if job.entry:
                 self._closed_work += work_of(job.spec, job.table.count + job.table.draws.count)
+                if task := job.spec.task:
+                    unpaid = self.unpaid_work.get(payer := (job.entry.owner, task), 0)
+                    self.unpaid_work[payer] = unpaid + work_of(job.spec, 0) - OPENING_WORK
             may_get_more = job.entry and job.table.extent.complete < job.spec.shards
             self.drop(job)
             self._cache(job.key, value)

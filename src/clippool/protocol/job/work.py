@@ -34,10 +34,13 @@ def cells_in_use(spec: Spec, cells: int, rows: int = 0, extra_bytes: int = 0) ->
 def work_of(spec: Spec, reports: int | None = None) -> int:
     """From its submit to its archive, with that many reports, or all that its admission lets in.
 
-    A job with a task lets in none. Its fleet runs no faster for one more job, which waits in the queue.
+    A job with a task lets in only its opening. Its fleet runs no faster for one more job, which waits in the
+    queue, so its close is paid for when it comes.
     """
     if reports is None:
-        reports = 0 if spec.task else spec.shards
+        if spec.task:
+            return OPENING_WORK
+        reports = spec.shards
     metrics = len(spec.metrics or ()) or 1
     return (
         OPENING_WORK
