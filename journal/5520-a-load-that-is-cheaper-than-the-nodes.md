@@ -21,6 +21,8 @@ And a task went back to a returning node while that was still catching up. Its s
 
 Only a task that takes over 5% of a core is pinned, so heartbeats stay small with 500 tasks. All twelve reducers were then at 0.92 to 0.97, and carried 569,000 a second (*quiet*).
 We had expected over 700,000, from 14.4 µs a rollout on three reducers. On twelve it was 20.6, since each leader then splits every turn twelve ways, and each gate serves every leader.
+Each leader also asks for 2,000 frames a second, which is about five ages for each rollout. With 500, three tasks took 11.0 and 9.1 µs where they had taken 12.6 and 10.4, in turn, and carried 5 to 8% more.
+But results came 0.4 s later, so that was not kept.
 
 ## One leader
 

@@ -16,9 +16,9 @@ class Used(NamedTuple):
     memory_bytes: int
 
 
-def back_after(shares):
-    """When they came up to 90%, after they were last under half."""
-    last_low = (shares < STALLED_SHARE).nonzero()[0].max(initial=0)
+def back_after(shares, low=STALLED_SHARE):
+    """When they came up to 90%, after they were last so low."""
+    last_low = (shares < low).nonzero()[0].max(initial=0)
     later = (shares[last_low:] >= NORMAL_SHARE).nonzero()[0]
     return f"in {BIN_S * (last_low + later[0]):.1f} s" if len(later) else "never"
 
@@ -93,5 +93,6 @@ def show(options, marks, board, finals):
             starts = np.convolve(between(*span, STARTS).sum(0), second, "valid") / normal
             shares = np.convolve(busy(*span), second * BIN_S, "valid") / np.median(busy(*hold))
             print(
-                f"after {name}, starts were at 90% {back_after(starts)}, and busy slots {back_after(shares)}"
+                f"after {name}, starts were at 90% {back_after(starts)}, "
+                f"and busy slots {back_after(shares, NORMAL_SHARE)}"
             )
