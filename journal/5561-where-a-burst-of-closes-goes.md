@@ -26,6 +26,11 @@ No result changed by a bit, on 160 random jobs and three large ones. The first r
 | A decoded set of many ranges is one array, and groups' results are not tracked | The client's 4.3 ms fell to 1.8 |
 | A large job's peek keeps its figures, and peeks at once share one (`server/peeking.py`) | For a million, a repeat fell from 0.28 s to 0.034, and six at once from 1.2 s to 0.45 |
 
+On twelve cores of one machine, the burst's p99 was then 0.385 s for a team's rollouts, 0.43 for workers', and 1.98 with 8 metrics. A noisier machine gave 0.40, 0.54 and 3.4. Each is one run.
+
+Two figures looked like regressions, and are not. A first peek at a million took the old code 1.3 and 0.8 s, and the new 0.5 and 1.1, in turn on busy cores.
+And saving a team's rollout takes both 45 µs in this benchmark, whose 600 workers flush about 67 at a time. With four workers, it takes 5.5 and 7.1.
+
 ## What lost
 
 | Tried | Result |
