@@ -142,7 +142,9 @@ class Agents(World):
                         "<d", math.nan if one.end.scores[0] is None else one.end.scores[0]
                     )
                     assert math.isclose(row.seconds, ran_s, abs_tol=1e-3), f"{row} ran for {ran_s}"
-            for row in (row for key, row in job.rows.items() if key not in begun and not row.cut_short):
+            for row in (row for key, row in job.rows.items() if key not in begun):
+                if row.stage == Stage.SCORED and row.cut_short:  # a summary
+                    continue
                 assert not row.seconds > MIN_AGE_S * 1.001, f"{row} never began"
                 assert row.stage != Stage.SCORED or math.isnan(row.seconds), f"{row} never began"
 
