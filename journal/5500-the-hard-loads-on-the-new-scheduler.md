@@ -53,7 +53,7 @@ On the small job, every call took under 0.25 s, and every command under 0.45 s. 
 | On the large job | Seconds | Why it is not less |
 |---|---|---|
 | Submit, status, label, extend, redo, result, delete | Under 0.08 | |
-| `explain` or `logs` of one shard, and one page of rollouts, once it is final | 0.2 to 0.5 | Not traced. This is the widest gap, since each needs only a few rows |
+| `explain` or `logs` of one shard, and one page of rollouts, once it is final | 0.2 to 0.5 | Each reads all of the job's rows from the archive, unless a call has just done so. This is the widest gap, and is not fixed |
 | Peek, export, `compare`, cancel | 0.8 to 1.1 | |
 | `reports`, and `verify` | 2.3, and 6.2 | They fold draws into cells, and make an object for each report |
 | `from_job`, with nothing to run and with a tenth more | 3.5 and 4.6 | 7 µs a rollout. It compresses the rows once to send them, and each replica does again to archive them |

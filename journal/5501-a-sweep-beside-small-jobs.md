@@ -38,3 +38,15 @@ A job with a task was charged for its close when it was admitted. A sweep that o
 
 When a fleet ends jobs faster than the reducers can close them, nothing slows the fleet. The leader's reducer then has turns of 0.1 to 0.3 s, and a small job that shares it takes 2 to 3 s. With 14,000 queued, it took 6.5 s.
 Its time was mostly between its announcement and its first grant, which is 13 of those turns. The leader could deal no new job while many of its ended ones are still open. That would idle workers, and was not tried.
+
+## On a quiet machine
+
+`7128d15c`, which had the line, ran once on a virtual machine of 32 cores.
+
+| The nodes' cores | Fleet | Times the work | CPU a job | Small jobs, at the median and p99 |
+|---|---|---|---|---|
+| 3 | 40 workers | 1.01 | 9.7 ms | 0.14 and 0.35 s |
+| 12 | 40 | 1.02 | 18.0 ms | 0.08 and 0.17 s |
+| 12 | 160 | 1.98, or 515 jobs a second | 13.2 ms | 0.08 and 0.29 s |
+
+So the shared cores' misses were mostly their slowness. Twelve reducers take more CPU for the same work, probably since each has smaller batches.
