@@ -25,7 +25,7 @@ class Echo:
     closes_at, take_awaited, ending_jobs, idle_s = math.inf, list, list, 1.0
 
     def __init__(self, leader_id, now):
-        self.turns, self._unanswered, self.judge = [], None, MagicMock(found=[], probations={})
+        self.turns, self._unanswered, self.judge = [], None, MagicMock(found=[], probations={}, units=0)
         self.set_verdicts, self.turn, self.unknown_jobs = Mock(), Mock(return_value=None), dict
 
     def limit_uses(self, now):

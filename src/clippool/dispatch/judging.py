@@ -12,6 +12,7 @@ from clippool.scheduler.accounts import MAX_STORED
 from clippool.scheduler.judge import Judge
 
 STORE_EVERY_S, STORED_A_SECOND = 1.0, 50  # the second is in accounts
+GROWTH = 1.25  # of its evidence, at which the table is stored without waiting
 RESTORE_S = 1.0  # for which a new leader's jobs wait for the stored table
 
 
@@ -24,6 +25,7 @@ class Judging:
         self._store_at: float | None = None  # None while the stored table is read or written
         self._recalling, self._is_closed = set[str](), False
         self._began_at = port.now()  # a young table changes most, and so is stored more often
+        self._taken_at, self._taken_units = self._began_at, 0.0  # of the last table to be stored
         judge.avoided = port.doubts.avoided_by_fleet  # which is kept current
         port.spawn(self._restore())
 
@@ -42,9 +44,13 @@ class Judging:
             for job in judge.replayed_jobs():
                 if key_of(job) in port.deleted:
                     judge.recall(job, None, None)
-        if self._store_at is not None and now >= self._store_at:
-            self._store_at = None
+        if self._store_at is not None and (now >= self._store_at or self._has_grown(now)):
+            self._store_at, self._taken_at, self._taken_units = None, now, judge.units
             port.spawn(self._store(*judge.take_table()))
+
+    def _has_grown(self, now: float) -> bool:
+        """A later leader with too little evidence would hold jobs until a new round of draws had ended."""
+        return now >= self._taken_at + STORE_EVERY_S and self._judge.units > GROWTH * self._taken_units
 
     async def _tell(self, spreading: Awaitable[None]) -> None:
         try:

@@ -96,6 +96,11 @@ class Judge:
         )
         return accounts.shards + shards, accounts.failures + failures
 
+    @property
+    def units(self) -> float:
+        """How much it has weighed."""
+        return float(self._state.accounts.units.sum())
+
     def take_table(self) -> tuple[bytes, int]:
         """For a later leader to `restore`, with its size in accounts. It is empty if nothing has changed."""
         shards, failures = self.totals()
