@@ -47,6 +47,12 @@ The queue grew until its oldest caller was about to give up, and that one was se
 The first change alone did nothing, since the crowd was waiting in the kernel's queue. And a turn allowed handshakes by its own length at a supposed 2 ms each, so slow ones made it longer still.
 Resumed sessions were not tried, since they still exchange keys on that curve.
 
+## A restart held results for half a minute
+
+After all nodes restarted under 5,000 new workers, results came up to 29 s late, long after the fleet was busy again. We suspected the lease of forgotten ages.
+But the new leader was holding every ended job for lack of evidence: it had restored 9,953 of its predecessor's 504,000 units, and the draws that it took over added none. It held 222 jobs 40 s after it began.
+The table is now also stored whenever it has grown by a quarter. In the same run the new leader then restored 325,000 units, and held no job. The machine was too busy to time that run.
+
 ## A wrong measure
 
 "Starts are back at 90%" misleads once a fleet has run dry: all its slots fill at once, and then nothing starts until the shortest rollouts end. The benchmark also prints the busy slots.
