@@ -107,12 +107,8 @@ def record(load, lengths, seed, **options):
     while not job.over_at:
         said.append((world.now, foretold(world, job).time_left_s))
         world.run(1 + len(said) // 40)
-    # The time is until its last shard. A job may then be held for a cross-check, and says so.
-    own = (one for one in world.starts if one.token == job.token and not one.is_trial)
-    ended_at = min(max(one.ended_at or math.inf for one in own), job.over_at)
-    said = [one for one in said if one[0] < ended_at]
     at, given = np.array(said, float)[np.linspace(0, len(said) - 1, 20).astype(int)].T
-    taken = ended_at - at
+    taken = job.over_at - at
     is_right = (abs(given - taken) < 3) | (taken / 2 < given) & (given < 2 * taken)
     return ~np.isnan(given), is_right, given / taken
 

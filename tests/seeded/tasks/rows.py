@@ -193,7 +193,7 @@ def _may_be_a_victim(story, row, verdict, oracle):
         one.spec.preempts
         and one.spec.priority > story.spec.priority
         and (one.owner, one.spec.task) == (story.owner, story.spec.task)
-        and one.accepted_at - LOOK_BACK_S <= verdict.at <= one.closed_at + LOOK_BACK_S
+        and one.accepted_at <= verdict.at <= one.closed_at + LOOK_BACK_S
         for one in oracle.stories.values()
     )
 
