@@ -13,7 +13,7 @@ a draw of another affinity waits until its processes are empty, and they are the
 
 ## Rules for choosing
 
-`python -m experiments.affinity_rules`, with two seeds. Each cell has the time over the ideal, and the loads. These ran before the last row's change.
+`python -m experiments.affinity_rules`, with two seeds. Each cell has the time over the ideal, and the loads. These ran before the change that follows the table.
 
 | Rule | 30 checkpoints | Loads of 60 s | 31 of uneven speed | 7 checkpoints |
 |---|---|---|---|---|
@@ -27,7 +27,7 @@ I expected the last rule to win everywhere. Never sharing beat it on 30 checkpoi
 So no affinity is shared until jobs have stopped arriving for 1 s, or it is 10 s old. That alone took `benchmarks.scheduler_sweep` from 1.09 to 1.03 with loads of 10 s, and from 1.16 to 1.01 with loads of 60 s.
 It costs a lone job up to 1 s for its further workers. The test of a queue's length gained no time in these sweeps, and saves a few loads.
 
-Real workers took 1.11 times the ideal in `benchmarks/checkpoint_sweep.py`, with 38 loads, also before that change.
+Real workers took 1.11 times the ideal in `benchmarks/checkpoint_sweep.py`, with 38 loads, before that change, and 1.04 with 30 after it.
 
 ## Freeing a model
 

@@ -18,7 +18,8 @@ A job's `needs` are one more rule of `eligibility`. Groups that differ are harde
 With every job split, `benchmarks.scheduler_turn 1000 80 8 400` costs 35 µs a rollout in place of 24. Cutting its 13 million cards takes 0.9 s when the jobs are read.
 
 The seeded net found one way to wait for ever. A rollout's last try goes only to a worker that has scored. It was always offered first to the pool with least choice, which had none, and was then put off.
-It is now offered to the later pools in the same turn.
+It is now offered to the later pools in the same turn. I first did that only for split jobs, until another seed showed a plain job stuck in the same way.
+The net also found that a new leader dealt a split job's shards in pieces, so that lists ran them again and again. I took its first such seeds for faults of other code.
 
 ## The estimator was the real problem
 

@@ -63,6 +63,14 @@ def test_needs_are_met_through_lost_workers_and_new_leaders(form, redundancy):
     assert all(map(is_whole, jobs))
 
 
+def test_a_new_leader_deals_a_split_jobs_shards_whole():
+    world = mixed(1, 1, "list", slots=2)
+    job = world.submit(24, 4, **split(24))
+    world.after(2, world.new_leader)
+    world.finish()
+    assert is_whole(job) and not any(one.virtual.replays for one in world.workers)
+
+
 def test_a_job_says_what_no_worker_has_and_runs_the_rest_meanwhile():
     world = mixed(2, 0)
     whole, part = world.submit(2, needs=("gpu", "disk")), world.submit(8, **split(8))

@@ -72,8 +72,8 @@ def lay_out(state: State, worker: int, job: Array) -> Array:
 def _lay_out(state: State, worker: int, job: int, count: int) -> int:
     jobs, piles, is_by_shard = state.jobs, state.piles, state.workers.runs_shards.item(worker)
     own = piles.rows_of(np.array([job]))
-    if is_by_shard and not jobs.is_by_shard[job]:
-        jobs.is_by_shard[job] = True
+    if is_by_shard and not piles.is_by_shard[own[0]]:
+        jobs.is_by_shard[job] = piles.is_by_shard[own] = True
         for pile in own.tolist():
             piles.items[pile] = _by_shard(piles.items[pile], jobs.per_shard.item(job))
     own = own.compress(state.eligibility.meet(state.workers.kind[worker], piles.needs.take(own))).tolist()

@@ -358,6 +358,7 @@ class Piles(Arena):
 
     needs = column(np.uint64)  # their key
     items = column(object, None)
+    is_by_shard = column(bool)  # so are those. A job that is read again may be so before its piles are
     open = column(np.intp)  # so many of those may be dealt,
     kept_back = column(np.intp)  # while this is the job's
 
