@@ -11,6 +11,7 @@ from clippool.model.censoring import ageless
 from clippool.model.draws import Runner
 from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import ReportedRollout
+from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.reports.values import Reports
 from tests.protocol.written import LOST, Row
 from tests.reducer.staging import as_assigned
@@ -92,7 +93,8 @@ async def test_a_redone_shards_draws_keep_no_age(world):
 async def test_a_redo_of_an_inherited_stand_in_leaves_the_preemption_as_it_was(world):
     await (team := await resumed(await after_a_wave(world))).call("redo", [], ["stand-in"])
     rows = [Row(at, draw=2, generation=1, seconds=5) for at in range(4)]
-    assert not any(await team.write(rows, generation=1, is_over=True))
+    assert await team.write(rows, generation=1) == [Outcome.TAKEN] * 3
+    await team.write(generation=1, is_over=True)  # the first to take it may seal the others before they do
     result = await team.result()
     assert (result.redrawn, result.unknown_draws, result.rollouts_run) == ({"preempted": 3}, 0, 4)
 

@@ -29,16 +29,21 @@ class Gaps:
         self._told: dict[int, tuple[int, int]] = {}  # key -> the table's edit and the fingerprint last sent
         self._pulled_until: dict[int, float] = {}
         self._pulled_at_count: dict[int, int] = {}  # how many reports each job had at its last pull
+        self._copied_at: dict[int, float] = {}
 
     def forget(self, key: int) -> None:
         self._told.pop(key, None)
         self._pulled_at_count.pop(key, None)
+        self._copied_at.pop(key, None)
 
     def tell(self, keys: Iterable[int], now: float, quiet_s: float, *, again: bool) -> None:
         """Send fingerprints of the jobs that were quiet for `quiet_s`; only changed ones, unless `again`.
 
         Busy jobs are skipped, because their replicas always differ by the frames in flight. But a replica may
         have missed the redo of a worker, and should not rank rivals for long without it.
+
+        With `again`, a job whose last change was a sibling's copy is quiet. Otherwise a replica that is
+        behind could make the others pull from it just before each of their turns, and never hear from them.
         """
         told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
         redone: dict[str, list[int]] = defaultdict(list)
@@ -46,7 +51,8 @@ class Gaps:
             job = self._state.jobs.get(key)
             if not job or not job.entry:
                 continue
-            if now - max(job.table.changed_at, job.noted_at) < quiet_s:
+            changed_at = max(job.table.changed_at, job.noted_at)
+            if now - changed_at < quiet_s and not (again and changed_at == self._copied_at.get(key)):
                 for name in self._replica.siblings(key) if job.table.outdated.generations else ():
                     redone[name].append(key)
                 continue
@@ -169,6 +175,8 @@ class Gaps:
         """A pull is answered with one slice, so a full one that brought new reports calls for the next."""
         held = self._count(copy.key)
         self._replica.on_copy(copy, now)
+        if copy.key in self._state.jobs:
+            self._copied_at[copy.key] = now
         is_full = 2 * copy.reports.size_bytes > values.SLICE_BYTES  # its size is an estimate
         if is_full and self._count(copy.key) > held and copy.key in self._pulled_until:
             del self._pulled_until[copy.key]
