@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from clippool.dispatch.loans import GATHER_S, UNLIMITED, Keeper, Loan
+from clippool.dispatch.pacing import MAX_REST_S, Backoff
 from clippool.model.causes import Cause
 from clippool.scheduler.limits import Starts
 from clippool.wire.fleet import Happened
@@ -161,3 +162,16 @@ def test_rare_refusals_and_those_of_a_worker_that_is_not_ready_slow_no_limit(run
     world = limited([32] * 2, lambda *_: run if world.random.random() < share else 0.5, per_s=100)
     world.submit(100_000, limits=("x",))
     assert [world.run_to(until).lent.per_s for until in range(2, 12)] == [100] * 10
+
+
+def test_a_limit_goes_on_after_refusals_that_came_long_after_their_starts():
+    world = limited([4], lambda _, held: 0.5 if held.draw else REFUSED._replace(seconds=3), 4)
+    job = world.submit(4, limits=("x",))
+    assert world.end(60) < 15 and not unscored(job)
+
+
+def test_a_limit_that_was_long_idle_does_not_take_that_for_the_services_rate():
+    backoff = Backoff()
+    for started, refused, now in (20, 10, 0), (0, 0, 1), (1, 0, 2), (2, 2, 600):
+        backoff.note(started, refused, 1, now)
+    assert backoff.per_s >= 1 / MAX_REST_S

@@ -49,7 +49,8 @@ class Backoff:
             self._began_at = now - min(1 / self.per_s, ROUND_S) if self.per_s else now
         self._started, self._refused = self._started + started, self._refused + refused
         self._retry_s = retry_s if refused else self._retry_s
-        if (took_s := now - self._began_at) < ROUND_S + (self._rest_s > 0) * ROUND_S or not self._started:
+        is_empty = not self._started and self.per_s > 0  # at a rate of 0, no start would ever end the round
+        if (took_s := now - self._began_at) < ROUND_S + (self._rest_s > 0) * ROUND_S or is_empty:
             return
         taken = self._started - self._refused
         if taken <= 0 and (self._rest_s or self._is_refusing):
@@ -57,7 +58,7 @@ class Backoff:
         elif self._rest_s:
             self._rest_s = 0
         elif self._is_refusing:
-            self._per_s, self._growth = min(taken / took_s, self._per_s), FIRST_GROWTH
+            self._per_s, self._growth = min(max(taken / took_s, 1 / MAX_REST_S), self._per_s), FIRST_GROWTH
         elif self._started < ROUND_STARTS and self._per_s < math.inf:
             return
         elif self._per_s > UNUSED_TIMES * self._started / took_s:
