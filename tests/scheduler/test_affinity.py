@@ -167,3 +167,16 @@ def test_an_instant_worker_cannot_take_a_sweep_for_itself():
     jobs = [world.of_model(f"m{at}", 10) for at in range(16)]
     world.finish(*jobs)
     assert len(world.workers[0].virtual.begun) < 0.4 * 16 * 20
+
+
+def test_a_worker_that_once_had_an_affinity_runs_other_jobs_at_full_speed_under_a_new_leader():
+    def time_of_a_plain_job(models):
+        world = fleet_of(2, steady(0.02))
+        for model in models:
+            world.finish(world.of_model(model, 100))
+        job = world.submit(500, 2)
+        world.run(1)
+        world.new_leader()
+        return world.finish(job)
+
+    assert time_of_a_plain_job("a") < 1.3 * time_of_a_plain_job("")

@@ -10,6 +10,7 @@ import numpy as np
 from clippool.model.spec import key_of
 from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.state import State
+from clippool.scheduler.tables import UNREAD
 from clippool.wire.fleet import Happened, Hello
 
 PATIENCE = 0.25  # of a job's deadline: the longest that a load is waited for
@@ -62,11 +63,23 @@ def note_ends(state: State, rows: Array, now: float) -> None:
     workers, told, worker = state.workers, draws.told.take(rows), draws.worker.take(rows)
     is_scored = told == Happened.SCORED.value
     has_run = is_scored | (told == Happened.HANDED_BACK.value) & workers.loads_first.take(worker)
-    _warm(state, rows.compress(has_run & workers.is_cold.take(worker)), now)
+    if len(cold := rows.compress(has_run & workers.is_cold.take(worker))):
+        _warm(state, cold, now)
+        _forget_unwanted(state, cold)
     rows = rows.compress(is_scored & (state.jobs.affinity.take(draws.job.take(rows)) > 0))
     if len(rows := rows.compress(~(have_loaded(state, rows) | draws.is_along.take(rows)))):
         state.warm_draws = min(state.warm_draws, MEMORY_DRAWS) + len(rows)
         state.draw_s += float((draws.age.take(rows) - state.draw_s).sum()) / state.warm_draws
+
+
+def _forget_unwanted(state: State, rows: Array) -> None:
+    """A worker that runs only jobs with no affinity would stay cold, if no job is left to show its load."""
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    own = draws.worker.take(rows.compress(jobs.affinity.take(draws.job.take(rows)) == 0))
+    if len(own) and not (jobs.stage == UNREAD).any():
+        wanted = jobs.affinity.compress((jobs.left > 0) | (jobs.busy > 0))
+        own = own.compress(workers.is_cold.take(own) & ~np.isin(workers.affinity.take(own), wanted))
+        workers.affinity[own], workers.is_cold[own], workers.cold_at[own] = 0, False, np.inf
 
 
 def _warm(state: State, rows: Array, now: float) -> None:
