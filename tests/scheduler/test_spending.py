@@ -204,3 +204,11 @@ def job_cut_short(seed, shards=100, prices=(10, 1)):
 def test_a_budget_does_not_favour_cheap_or_quick_outcomes():
     errors, covers, _ = zip(*map(job_cut_short, range(16)), strict=True)
     assert abs(np.mean(errors)) < 0.75 and all(covers)
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_score_that_comes_with_a_reading_is_saved_with_it(form):
+    world = Spenders([1], form, lambda *_: (1.0, 1), is_billed_late=True)
+    job = world.submit(1, 1, redundancy="none")
+    world.until(lambda: "dollars" in spent(job))
+    assert job.counted()

@@ -7,7 +7,7 @@ from clippool.scheduler import ending, hangs, lengths, loads, retries
 from clippool.scheduler.columns import Array, are_first, where
 from clippool.scheduler.silence import DIED
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import OPEN
+from clippool.scheduler.tables import NO_SEAT, OPEN
 from clippool.wire.fleet import Happened
 
 TIMES_WAIT = 10
@@ -17,7 +17,8 @@ _STALLED = b"hung: its shard function has begun no rollout for %.0f s"
 def settle(state: State, rows: Array, now: float) -> Array:
     """Their workers have told of these open draws' ends. Returns those that end as any other draw does."""
     draws, runs = state.draws, state.runs
-    if (is_early := draws.number.take(rows) == state.journal.number).any():  # see `ending._lose_unseated`
+    is_early = (draws.number.take(rows) == state.journal.number) & (draws.seat.take(rows) == NO_SEAT)
+    if is_early.any():  # see `ending._lose_unseated`
         draws.ended.add(rows[is_early])
         rows = rows[~is_early]
     told, run, is_along = draws.told.take(rows), draws.run.take(rows), draws.is_along.take(rows)
