@@ -13,6 +13,16 @@ from tests.worker.parts import virtual
 pytestmark = pytest.mark.slow
 
 
+def lengthen_uris(monkeypatch, uri_chars):
+    def check_as_if_short(story, row, others):
+        uri = row.uri.rstrip("x") or f"{story.id}/{row.rollout}/{row.draw}"
+        check_score(story, row._replace(uri=uri), others)
+
+    linked, check_score = virtual.Linked, rows._check_score
+    monkeypatch.setattr(virtual, "Linked", lambda id, uri: linked(id, uri.ljust(uri_chars, "x")))
+    monkeypatch.setattr(rows, "_check_score", check_as_if_short)
+
+
 @pytest.mark.parametrize("is_uneven", [False, True])
 @pytest.mark.parametrize("uri_chars", [20, 2000])
 def test_a_workers_scores_are_saved_without_the_uris_that_can_never_fit(monkeypatch, uri_chars, is_uneven):
@@ -30,11 +40,25 @@ def test_a_workers_scores_are_saved_without_the_uris_that_can_never_fit(monkeypa
             sizes = {len(row.uri) for row in found if row.stage == Stage.SCORED}
             assert sizes == ({20} if uri_chars == 20 else {0, uri_chars})
 
-    def check_as_if_short(story, row, others):
-        uri = row.uri.rstrip("x") or f"{story.id}/{row.rollout}/{row.draw}"
-        check_score(story, row._replace(uri=uri), others)
-
-    linked, check_score = virtual.Linked, rows._check_score
-    monkeypatch.setattr(virtual, "Linked", lambda id, uri: linked(id, uri.ljust(uri_chars, "x")))
-    monkeypatch.setattr(rows, "_check_score", check_as_if_short)
+    lengthen_uris(monkeypatch, uri_chars)
     assert run_schedule(1, kind=WithLittleMemory)["results checked"]
+
+
+@pytest.mark.parametrize("unheard", [["Claim"], ["Claim", "Write"]])
+def test_a_new_leader_takes_over_scores_whose_uris_only_one_replica_had_room_for(monkeypatch, unheard):
+    class WithOneRoomyReplica(History):
+        async def unfold(self):
+            await self.begin(2, 0.5)
+            for name in "n1/0", "n2/0":
+                state = self._world.processes[name].reducer.state
+                state.most_cells, state.oldest_job_share = 1, 0
+            with self.dropping("Pull"), self.dropping("Write", by="n0"), self.dropping(*unheard, to="n2"):
+                await self.until(lambda: len(self.only_on_n0(Stage.SCORED)) >= 4)
+                self.lead("n1")
+                await self.more_scores(20)
+
+        def expect(self, found):
+            assert {len(row.uri) for row in found if row.stage == Stage.SCORED} == {0, 2000}
+
+    lengthen_uris(monkeypatch, 2000)
+    assert run_schedule(1, kind=WithOneRoomyReplica)["results checked"]

@@ -5,11 +5,15 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
+from msgspec.structs import replace
+
 from clippool.model.draws import Draws
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.protocol.draws.answers import page_size
+from clippool.protocol.draws.backlog import bared
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading, held_in, joined
 from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Reconcile, Written
@@ -23,6 +27,7 @@ RECONCILE_FROM_TRY = 2
 CLAIMED_ROLLOUTS, CLAIMED_JOBS = 500_000, 200  # in one message, which a replica answers in one step
 FETCHED_ROLLOUTS = 10_000  # likewise
 CHANGED = "the job changed while its leader read it"
+_NO_ROOM = bytes([Outcome.NO_ROOM])
 
 
 @dataclass
@@ -132,13 +137,21 @@ class Claims:
                 rollouts = rollouts[got.rollouts :]
 
     async def _save(self, key: int, reading: Reading, draws: Draws) -> None:
-        answers = await self._quorum.ask(key, partial(reading.write_of, draws), _outcomes)
+        """Once a replica has no room for their text, any further try goes without it."""
+
+        def outcomes(answer: Written) -> bytes:
+            nonlocal draws
+            if answer.outcomes == _NO_ROOM:
+                rows, text = bared(draws.array, draws.text, np.ones(draws.count, bool))
+                draws = replace(draws, rows=rows.tobytes(), text=text)
+            return answer.outcomes
+
+        for _ in range(2):
+            answers = await self._quorum.ask(key, lambda version: reading.write_of(draws, version), outcomes)
+            if isinstance(answers, Closed) or answers[0].outcomes != _NO_ROOM:
+                break
         if isinstance(answers, Closed) or answers[0].outcomes != bytes([Outcome.TAKEN]):
             raise Unavailable(CHANGED)
-
-
-def _outcomes(answer: Written) -> bytes:
-    return answer.outcomes
 
 
 def _hear(tries: dict[int, _Try], reducer: str, answer: object) -> None:

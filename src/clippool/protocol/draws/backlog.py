@@ -14,6 +14,13 @@ from clippool.protocol.reports.summed import are_summaries
 Flags = NDArray[np.bool_]
 
 
+def bared(rows: DrawRows, text: bytes | NDArray[np.uint8], are_bared: Flags) -> tuple[DrawRows, bytes]:
+    """With no text for those rows. But a summary keeps its trace, which has its figures."""
+    rows, ends = rows.copy(), text_sizes(rows).cumsum()
+    rows["uri_bytes"][are_bared] = rows["trace_bytes"][are_bared & ~are_summaries(rows)] = 0
+    return rows, gather_text(text, ends - (kept := text_sizes(rows)), kept)
+
+
 class Backlog(NamedTuple):
     """Each row has its job's handle, its job's count of metrics, and the number of its `Changes`."""
 
@@ -56,11 +63,7 @@ class Backlog(NamedTuple):
         return self.take(are_kept.nonzero()[0]) if are_kept.any() else Backlog()
 
     def without_text(self, are_bared: Flags) -> "Backlog":
-        """A summary keeps its trace, which has its figures."""
-        rows, sizes = self.rows.copy(), text_sizes(self.rows)
-        rows["uri_bytes"][are_bared] = rows["trace_bytes"][are_bared & ~are_summaries(rows)] = 0
-        kept = text_sizes(rows)
-        text = gather_text(self.text, sizes.cumsum() - kept, kept)
+        rows, text = bared(self.rows, self.text, are_bared)
         return self._replace(rows=rows, text=np.frombuffer(text, np.uint8))
 
     def last_number_within(self, are_wanted: Flags, size_bytes: int) -> int | None:

@@ -30,6 +30,7 @@ from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S,
 MAX_BATCH_BYTES = 4 * 2**20  # of rows, unless one turn's changes have more
 CLOGGED_BYTES = MAX_BATCH_BYTES // 4
 RECONCILE_FROM_FAILURE = 2
+BARE_FROM_FAILURE = 3  # if one replica has no room for a job's text, and another stays silent
 PATIENCE = 4  # usual saves, before a repeat. An overloaded cluster would otherwise get everything twice
 NOT_OVER = np.iinfo(np.intp).max
 FIRST_JOBS = 8
@@ -259,6 +260,8 @@ class Writer:
         batch.needed[places] -= votes == Outcome.TAKEN
         batch.spare[places] -= votes != Outcome.TAKEN
         batch.lacks_room[places] |= votes == Outcome.NO_ROOM
+        full = batch.handles.take(places.compress(votes == Outcome.NO_ROOM))
+        jobs["is_bare"][full] |= jobs["failures"].take(full) >= BARE_FROM_FAILURE
         are_lost = (votes > Outcome.RETRY) & (votes != Outcome.NO_ROOM)
         tokens = jobs["token"].take(batch.handles.take(places.compress(are_lost)))
         lost = list(zip(tokens.tolist(), map(Outcome, votes.compress(are_lost).tolist()), strict=True))
