@@ -17,6 +17,7 @@ def environment_on(vendor, family, tmp_path, monkeypatch):
     return vectors.numpy_environment()
 
 
+@pytest.mark.integration
 def test_numpy_starts_without_avx_512_on_zen_4(tmp_path, monkeypatch):
     env = environment_on("AuthenticAMD", 25, tmp_path, monkeypatch)
     found = subprocess.check_output([sys.executable, "-Werror", "-c", FOUND], env=os.environ | env, text=True)

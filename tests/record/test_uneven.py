@@ -33,6 +33,7 @@ def test_the_largest_worker_is_doubted_if_it_is_broken():
 
 def test_the_largest_worker_is_not_judged_on_the_same_shards_in_every_job():
     state, judged, units = State(1, 0, 0), np.zeros(40), np.zeros(40, RECORD)
+    state.workers.add(3)
     state.workers.account[:4], units["worker"] = range(4), [1] * 36 + [2, 2, 3, 3]
     for _ in range(200):
         judged[evidence._thinned(state, units)] += 1
