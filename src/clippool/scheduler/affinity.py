@@ -42,6 +42,7 @@ class _View:
         jobs, own, size = plan.state.jobs, plan.jobs, len(plan.keys) + 1
         self.workers, self.waiting = workers, totals(plan.claim, waiting.take(own), size)
         self.is_ready = totals(plan.claim, supply.take(own), size) > 0
+        self._plan, self._supply = plan, supply.take(own)
         at = where(waiting.take(own))
         at, self.head = at.compress(are_first(plan.claim.take(at))), np.zeros(size, np.intp)
         self.head[plan.claim.take(at)] = own.take(at)
@@ -50,6 +51,11 @@ class _View:
         most = totals(plan.claim, np.minimum(jobs.busy + waiting, jobs.max_running).take(own), size)
         self.wanted = most  # slots
         self.left = self.waiting + totals(plan.claim, jobs.busy.take(own), size)
+
+    def are_ready_without(self, unfit: frozenset[int]) -> Array:
+        """For a worker that fails these jobs."""
+        plan = self._plan
+        return totals(plan.claim, self._supply * ~np.isin(plan.jobs, list(unfit)), len(plan.keys) + 1) > 0
 
 
 class _Plan:
@@ -72,7 +78,8 @@ class _Plan:
         for view in self._views:
             self._find_servers(view)
         counts = self._serves & (workers.allowance == np.inf)  # a hasty worker must have others beside it
-        counts[list(state.strikes.unfit)] = False
+        for worker, unfit in state.strikes.unfit.items():  # and so must one that fails a job of its claim
+            counts[worker] &= not (jobs.affinity[list(unfit)] == workers.affinity[worker]).any()
         self._counts = counts
         self._servers, self._slots = (
             totals(self._held, one, size) for one in (counts, counts * workers.slots)
@@ -99,6 +106,7 @@ class _Plan:
             if state.has_split_jobs:
                 waiting = np.minimum(waiting, piles.waiting(state, own[0], queued, self._now))
             waiting *= state.eligibility.matrix[sort // 2].take(jobs.audience)
+            waiting *= ~jobs.is_out | (jobs.sound_rollout >= 0)  # nobody waits for one that never worked
             waiting *= sound_workers(state) == 0 if sort % 2 else True
             views.append(_View(self, own, waiting, np.minimum(supply, waiting)))
         return sorted(views, key=lambda view: np.count_nonzero(view.waiting))
@@ -115,8 +123,8 @@ class _Plan:
         )
         self._serves[own] = has_work & (workers.leaves_for.take(own) == 0)
         for worker, jobs in state.strikes.unfit.items():
-            if worker in own and view.head[self._held[worker]] in jobs:
-                self._serves[worker] = False
+            if worker in own and view.head[claim := self._held[worker]] in jobs:
+                self._serves[worker] &= view.are_ready_without(jobs)[claim]
         np.add.at(self._holds, view.owner.take(held), workers.slots.take(own) * self._serves.take(own))
 
     def _are_worth(self, view: _View, idle_s: float = 0) -> Array:
@@ -142,6 +150,7 @@ class _Plan:
     def place(self) -> None:
         """Idle workers choose first, so that no claim waits for another's draws to end."""
         workers = self.state.workers
+        workers.is_placed[:] = self._serves
         for is_idle in True, False:
             for view in self._views:
                 own = view.workers.compress(~self._serves.take(view.workers))
@@ -169,7 +178,7 @@ class _Plan:
                 return
             is_worth[held] &= workers.shuns_until[worker] < now
             if unfit := state.strikes.unfit.get(worker):
-                is_worth &= ~np.isin(view.head, list(unfit))
+                is_worth &= view.are_ready_without(unfit)
             if is_worth.any():
                 self._send(view, worker, self._first(view, where(is_worth)))
 
@@ -210,6 +219,7 @@ class _Plan:
 
     def _send(self, view: _View, worker: int, claim: int) -> None:
         workers, key = self.state.workers, self.keys[claim]
+        workers.is_placed[worker] = True
         if workers.affinity[worker] == key:
             workers.fed_at[worker], workers.leaves_for[worker] = self._now, 0
         elif workers.affinity[worker] and workers.busy[worker]:
@@ -228,7 +238,7 @@ def plan(state: State, supply: Array, now: float) -> float:
     loads.note_starts(state, now)
     _give_up_late_loads(state, now)
     workers.is_switching[:] = workers.shuns_until > now
-    workers.next_job[:] = 0
+    workers.next_job[:] = workers.is_placed[:] = 0
     if not len(own := where((jobs.affinity > 0) & (jobs.left > 0))):
         workers.leaves_for[:] = 0
         return now

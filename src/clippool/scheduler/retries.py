@@ -82,7 +82,9 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     # A worker that goes on failing once others have ended the outage may have been its cause.
     is_repeat = workers.failing_since[worker] <= np.minimum(jobs.recovered_at[job], jobs.worked_at[job])
     workers.failing_since[worker] = np.minimum(workers.failing_since[worker], now)
-    _note_outages(state, job[is_new := is_wide & is_first & ~is_repeat], worker[is_new], now)
+    # One worker begins a job that has an affinity, and the next may get nothing but its retries.
+    is_telling = is_first | (jobs.affinity[job] > 0) & (jobs.sound_rollout[job] < 0)
+    _note_outages(state, job[is_new := is_wide & is_telling & ~is_repeat], worker[is_new], now)
     is_own = is_wide & ~jobs.is_out[job]
     _note_streaks(state, job[is_own], worker[is_own], np.where(is_repeat[is_own], STREAK, 1), now)
     is_excused |= jobs.is_out[job]

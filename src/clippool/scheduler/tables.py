@@ -202,6 +202,7 @@ class WorkerTable(Table):
     affinity = column(np.uint64)  # the key of that which it holds, or 0. See `affinity`
     fed_at = column(np.float64, -math.inf)  # when that last had work for it
     leaves_for = column(np.uint64)  # though it still has
+    is_placed = column(bool)  # the last plan had work for it, so a trial must not make it load another
     is_switching = column(bool)
     next_job = column(np.intp)  # for which it is
     shuns_until = column(np.float64, -math.inf)  # its affinity, whose load was given up

@@ -8,6 +8,7 @@ import numpy as np
 
 from clippool.model.causes import Cause
 from clippool.scheduler import ending, limits, loads, placing, retries, slow
+from clippool.scheduler.affinity import TENURE
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.dealing import are_present, are_sound
 from clippool.scheduler.lengths import bins_of
@@ -55,12 +56,17 @@ def _begin(state: State, rows: Array, now: float) -> None:
     has_room = (jobs.left > 0) & (jobs.rests_until <= now)
     has_room[draws.job[rows[jobs.is_out[draws.job[rows]]]]] = False
     matrix = state.eligibility.matrix
+    is_spare = ~workers.is_placed  # a failing worker has more to gain from a job that may work
+    is_spare &= ~workers.is_failing | ~((jobs.left > 0) & ~jobs.is_out).any()
+    # Between them, the jobs in outages may take a tenth of one worker's time for their loads.
+    is_starved = now > jobs.rests_until + TENURE * state.load_s * np.count_nonzero(jobs.is_out)
     for job in where(has_room & jobs.is_out)[:MAX_TRIALS].tolist():
         if limits.room(state)[job] and len(
             able := where(
                 is_present
                 & matrix[workers.kind, jobs.audience[job]]
                 & placing.may_try(state, slice(None), job)
+                & (placing.are_held(state, slice(None), job) | is_spare | is_starved[job])
             )
         ):
             able = held if len(held := able[placing.are_held(state, able, job)]) else able
@@ -69,9 +75,17 @@ def _begin(state: State, rows: Array, now: float) -> None:
             is_due[worker] = False
     for worker in state.random.permutation(where(is_due))[:MAX_TRIALS].tolist():
         is_fit = has_room & (limits.room(state) > 0) & matrix[workers.kind[worker]][jobs.audience]
+        if workers.is_placed[worker]:
+            is_fit &= placing.are_held(state, worker, slice(None))
         fit = where(is_fit & ~jobs.is_out & placing.may_try(state, worker, slice(None)))
         if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
-            fit = held if len(held := fit[placing.are_held(state, worker, fit)]) else fit
+            if workers.is_failing[worker] and workers.trials[worker] < 0:  # the fault may be its affinity's
+                best = fit[jobs.affinity[fit] != workers.affinity[worker]]
+            else:
+                best = fit[placing.are_held(state, worker, fit)]
+                others = best[(jobs.affinity[best] > 0) & ~np.isin(best, list(unfit.get(worker, ())))]
+                best = others if len(others) else best
+            fit = best if len(best) else fit
             begun = fit[jobs.sound_rollout[fit] >= 0]  # these have lengths to go by, and are known to work
             _grant(state, state.random.choice(begun if len(begun) else fit), worker, now)
 
