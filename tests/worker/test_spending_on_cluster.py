@@ -138,6 +138,7 @@ def test_the_commands_set_a_rate_and_a_budget(cluster):
     assert run("limits set by-command --per-s 2.5")[0] == 0
     assert "2.5" in run("limits list")[1]
     submit = "submit by-command --task a:b --shards 1 --deadline-s 60 --budget"
+    assert "once" in run(f"{submit} dollars=5 --budget dollars=50")[2]
     assert "UNIT=N" in run(f"{submit} 50")[2] and run(f"{submit} dollars=50 --budget tokens=1e6")[0] == 0
     with clippool.Client(cluster.urls, cluster.token) as client:
         assert (client.limits()["by-command"], client.rates()["by-command"]) == (None, 2.5)

@@ -263,9 +263,12 @@ def _needs_by_group(pairs: list[str]) -> dict[str, list[str]]:
 
 def _budget_in(pairs: list[str]) -> dict[str, float]:
     try:
-        return {unit: float(amount) for unit, amount in (pair.split("=") for pair in pairs)}
+        budget = {unit: float(amount) for unit, amount in (pair.split("=") for pair in pairs)}
     except ValueError:
         raise typer.BadParameter("it takes UNIT=N, such as dollars=50", param_hint="--budget") from None
+    if len(budget) < len(pairs):
+        raise typer.BadParameter("give each unit once", param_hint="--budget")
+    return budget
 
 
 def status(job_id: JobId, as_json: AsJson = False) -> None:

@@ -38,11 +38,32 @@ def decode_extra(kind: type, value: Any) -> Any:
 to_json = msgspec.json.Encoder(enc_hook=encode_extra).encode
 
 
+_RULES: dict[str, str] = {}  # by msgspec's words for them
+
+
+def text_like(pattern: str, rule: str) -> msgspec.Meta:
+    """`explained` gives the rule in place of the pattern."""
+    _RULES[f"`str` matching regex {pattern!r}"] = rule
+    return msgspec.Meta(pattern=pattern)
+
+
+def name_of(most: int) -> msgspec.Meta:
+    rule = f"a name of up to {most} letters, digits or `._:/@-` that starts with a letter or a digit"
+    return text_like(rf"^[A-Za-z0-9][A-Za-z0-9._:/@-]{{0,{most - 1}}}(?![\s\S])", rule)
+
+
+def explained(error: msgspec.ValidationError) -> str:
+    text = str(error)
+    for words, rule in _RULES.items():
+        text = text.replace(words, rule)
+    return text
+
+
 def from_json(body: bytes | msgspec.Raw, kind: type[T]) -> T:
     """Raises `Invalid` naming the field, or `Malformed` naming the byte."""
     try:
         return msgspec.json.decode(body, type=kind, dec_hook=decode_extra)
     except msgspec.ValidationError as error:
-        raise Invalid(str(error)) from None
+        raise Invalid(explained(error)) from None
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Malformed(f"the body is not valid JSON: {error}") from None

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from clippool.model.codec import name_of
 from clippool.model.errors import Invalid
 
 MAX_RUNNING = 10**9
@@ -13,7 +14,7 @@ BURST_S = 0.25  # the starts of so long a time may come at once
 MAX_JOB_LIMITS = 8
 MAX_LIMITS = 1_000
 
-LimitName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._:/@-]{0,127}(?![\s\S])")]
+LimitName = Annotated[str, name_of(128)]
 
 
 class Limit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

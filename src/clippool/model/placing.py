@@ -5,11 +5,13 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from clippool.model.codec import name_of
+
 MAX_NEEDS = 16  # of a job, or of one of its groups
 MAX_HAS = 64  # of a worker
 MAX_AFFINITY_CHARS = 512
 
-Need = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._:/@-]{0,63}(?![\s\S])")]
+Need = Annotated[str, name_of(64)]
 Needs = Annotated[tuple[Need, ...], Meta(max_length=MAX_NEEDS)]
 Has = Annotated[tuple[Need, ...], Meta(max_length=MAX_HAS)]
 Affinity = Annotated[str, Meta(min_length=1, max_length=MAX_AFFINITY_CHARS)]

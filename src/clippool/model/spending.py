@@ -15,6 +15,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
+from clippool.model.codec import text_like
 from clippool.model.errors import Invalid
 
 MAX_UNITS = 16  # of one meter
@@ -26,7 +27,7 @@ DECIMALS = 9
 _UNIT = r"^[a-z][a-z0-9_]{0,31}(?![\s\S])"
 _is_unit = re.compile(_UNIT).match
 
-Unit = Annotated[str, Meta(pattern=_UNIT)]
+Unit = Annotated[str, text_like(_UNIT, "a lower-case letter and up to 31 more, or digits or `_`")]
 Amounts = dict[str, float]
 Meters = dict[int, Amounts]  # readings, by their meters' keys
 Reading = Annotated[dict[Unit, Annotated[float, Meta(ge=0, le=MAX_AMOUNT)]], Meta(max_length=MAX_UNITS)]

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from clippool.model import limits
-from clippool.model.codec import from_json, to_json
+from clippool.model.codec import explained, from_json, to_json
 from clippool.model.errors import Conflict, Invalid, TooLarge
 from clippool.model.ranges import shard_set
 from clippool.model.report import why_invalid
@@ -160,7 +160,7 @@ def _convert(given: dict[str, Any], kind: type[Spec]) -> Spec:
     try:
         return msgspec.convert(given, kind)
     except msgspec.ValidationError as error:
-        raise Invalid(str(error)) from None
+        raise Invalid(explained(error)) from None
 
 
 def _check_size(given: dict[str, Any]) -> None:

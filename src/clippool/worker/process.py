@@ -12,6 +12,7 @@ import msgspec
 
 from clippool.client.fleet_link import FleetLink
 from clippool.client.transport.address import Access
+from clippool.model.codec import explained
 from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.work import MAX_SLOTS, WorkerInfo
 from clippool.worker.agent import Worker
@@ -51,7 +52,8 @@ async def serve(
         try:
             msgspec.convert(options | {"has": has}, WorkerInfo)
         except msgspec.ValidationError as error:
-            raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
+            rule, _, field = explained(error).partition("at `$.")
+            raise Invalid(f"{rule}in `--{field.replace('_', '-')}" if field else rule) from None
     _allow_files(slots)
     words = f"worker {name!r} runs {' and '.join(tasks)} in {slots} slot{'s' * (slots > 1)}"
     link = FleetLink(Access.of(None, None, None))
