@@ -306,3 +306,15 @@ def test_every_row_that_a_quorum_took_is_in_the_result_whatever_the_faults(seed)
         assert {key: stage for key, stage in saved.items() if held.get(key, 0) < stage} == {}
 
     run(story)
+
+
+@scenario
+async def test_a_listed_uri_outlasts_the_same_score_with_none(world):
+    async def uris():
+        return [one.uri for one in (await leader.ask(lambda one: one.rollouts.page("job"))).rollouts]
+
+    leader = await Leader(world).submit()
+    await leader.write(rows := scores(range(20)))
+    listed = await uris()
+    await leader.write([row._replace(uri=b"") for row in rows])
+    assert await uris() == listed

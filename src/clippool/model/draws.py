@@ -2,9 +2,9 @@
 
 A *draw* is one run of one rollout. Its row is keyed by its rollout's number and its own, which counts that
 rollout's grants from 0. The row is saved as GRANTED before its worker hears of it, and again when it ends.
-Of two rows with one key, the later stage wins, then the higher epoch, then the greater seconds. An end is
-written only for a grant that is on a quorum, so no other grant of that number is ever sent. A row never
-changes as it is copied, and replicas may pass rows to each other whatever they have promised.
+Of two rows with one key, the later stage wins, then the higher epoch, then the greater seconds and text.
+An end is written only for a grant that is on a quorum, so no other grant of that number is ever sent. A
+row never changes as it is copied, and replicas may pass rows to each other whatever they have promised.
 
 A rollout is *complete* once one of its draws is SCORED and every earlier one is DENIED, LOST or void.
 That draw counts, and the LOST ones before it are the rollout's lost draws.
@@ -215,7 +215,7 @@ def draw_keys(rows: DrawRows) -> NDArray[np.uint64]:
 def winners(rows: DrawRows) -> NDArray[np.intp]:
     """The place of the row that wins for each draw, in the order of rollout and then draw."""
     keys = draw_keys(rows)
-    order = np.lexsort((rows["seconds"], rows["epoch"], rows["stage"], keys))
+    order = np.lexsort((text_sizes(rows), rows["seconds"], rows["epoch"], rows["stage"], keys))
     return order[np.append(keys[order][1:] != keys[order][:-1], True)] if len(rows) else order
 
 

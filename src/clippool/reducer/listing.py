@@ -103,6 +103,8 @@ class JobLister:
             and search.status in (None, job.status)
             and one.accepted_ms not in amended.deleted.get(one.key, ())
         ]
+        # One replica that has missed a change of labels is enough to list a job.
+        jobs = [job for job in jobs if search.labels.items() <= (job.labels or {}).items()]
         is_partial = not is_whole() or not all(is_sure for _, is_sure in current)
         if not has_lease and any(job.labels for job in jobs):
             jobs, is_partial = [job for job in jobs if not job.labels], True

@@ -70,6 +70,7 @@ def routes(reducer: Reducer, steering: Steering, operators: Operators, access: A
 
     async def read_priority(request: Request) -> Response:
         job = await jobs.find(request.params["id"])
+        await reducer.amender.catch_up()
         return Response(
             to_json(Priority(jobs.amendments.priorities.get(place_of(job), (0, job.spec.priority))[1]))
         )
@@ -101,6 +102,7 @@ def routes(reducer: Reducer, steering: Steering, operators: Operators, access: A
         search = Search(
             CANCELS_A_CALL, labels=dict(asked.labels), owner=owner, reader=None if owner else Reader(())
         )
+        await reducer.amender.catch_up()  # a cancel cannot be undone, so no label may be an old one
         page = await reducer.listing.page(from_cursor(replace(search, status="running"), asked.cursor))
         if page.partial:
             raise Unavailable("part of the cluster did not answer, so some of these jobs may not be found")

@@ -194,9 +194,11 @@ static int order_of(const Row *one, const Row *other) {
         return one->stage - other->stage;
     if (one->epoch != other->epoch)
         return one->epoch > other->epoch ? 1 : -1;
-    if (isnan(one->seconds) || isnan(other->seconds))
-        return !!isnan(one->seconds) - !!isnan(other->seconds);
-    return (one->seconds > other->seconds) - (one->seconds < other->seconds);
+    if (!isnan(one->seconds) != !isnan(other->seconds))
+        return isnan(one->seconds) ? 1 : -1;
+    if (one->seconds > other->seconds || one->seconds < other->seconds)
+        return one->seconds > other->seconds ? 1 : -1;
+    return (one->uri_bytes + one->trace_bytes) - (other->uri_bytes + other->trace_bytes);
 }
 
 static Cell *link_sent(Rows *self, uint32_t rollout, uint32_t draw) {

@@ -1,4 +1,4 @@
-"""Open bugs of steering just after a fault."""
+"""Just after a fault, a node steers by what was last saved, and not by what it has heard."""
 
 import asyncio
 
@@ -8,7 +8,6 @@ from clippool.model.tokens import Caller
 from clippool.server import amending, steering
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response
-from tests.known_issues.test_bounds import known
 from tests.reducer.staging import links_of, restart, run
 from tests.reducer.test_generations import Team
 
@@ -24,7 +23,6 @@ async def call(world, via, route, body=b""):
     return await world.call(handle, via)
 
 
-@known("a cancel takes every job that any one replica lists, and a replica can have old labels")
 @pytest.mark.parametrize("via", ["n0/0", "n1/0"])
 def test_a_job_is_not_cancelled_by_a_label_that_it_has_lost(via):
     async def scenario(world):
@@ -42,7 +40,6 @@ def test_a_job_is_not_cancelled_by_a_label_that_it_has_lost(via):
     run(scenario)
 
 
-@known("a node answers from what it has heard, even before it has read the ledger")
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_a_changed_priority_reads_so_on_a_node_that_is_just_back(is_restarted):
     async def scenario(world):
