@@ -24,6 +24,7 @@ from clippool.worker.messages import (
     Ended,
     Event,
     Exited,
+    Fetching,
     Linked,
     Loaded,
     Signalled,
@@ -175,6 +176,8 @@ class Crew:
                 self.signalled.append((id, event.at))
             elif isinstance(event, Spoilt):
                 process.spoilt = process.spoilt or event.why
+            elif isinstance(event, Fetching):
+                process.fetching = event.affinity
             elif isinstance(event, Loaded):
                 self._on_load(process, event, now)
             elif isinstance(event, Stalled):
@@ -314,10 +317,21 @@ class Crew:
             kind = _FAILED if id == culprit else _LOST
             trace = trace_of(error, "", output_of(draw.label, exit.output))
             self._end(draw, draw.verdict or Ended(id, now, kind, cause=Cause.CRASHED, trace=trace))
+        if process.fetching and not (process.is_killed or self.is_leaving or exit.code == -signal.SIGTERM):
+            self._fail_load(process, f"{error} while loading {process.fetching!r}", now)
         for draw in process.waiting.values():
             self._take_back(draw, now)
         del self.processes[process.id]
         process.lane.processes.remove(process)
+
+    def _fail_load(self, process: Process, error: str, now: float) -> None:
+        """As if it had raised, one draw is lost. Or a model that does not fit would be loaded for ever."""
+        for id, draw in process.waiting.items():
+            if draw.brief.affinity == process.fetching and not draw.is_recalled:
+                del process.waiting[id]
+                draw.started_at = now
+                self._on_change(draw)
+                return self._end(draw, Ended(id, now, _LOST, [], Cause.ERROR, error))
 
 
 def _how_it_ended(code: int) -> str:

@@ -49,6 +49,7 @@ class Process:
         self.stuck: set[int] = set()  # draws that would not stop, and count as ended
         self.is_loaded = self.is_retired = self.is_killed = self.rings_when_idle = False
         self.slots = 0
+        self.fetching: str | None = None  # the affinity that it is loading
         self.spoilt = ""  # why it should retire
         self.frozen_at, self.frozen_seen_at = math.inf, -math.inf
         self._orders: Orders | None = None

@@ -52,6 +52,12 @@ class Loaded(Struct, tag=True, array_like=True, gc=False):
     loaders: dict[str, bool] = {}  # of those that have a `Loader`: whether it is in place
 
 
+class Fetching(Struct, tag=True, array_like=True, gc=False):
+    """The process has begun to load this affinity. With none, that load has ended."""
+
+    affinity: str | None = None
+
+
 class Started(Struct, tag=True, array_like=True, gc=False):
     id: int
     at: float
@@ -134,7 +140,8 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
     why: str
 
 
-Record = Loaded | Started | Linked | Spent | Detached | Ended | Stepped | Gave | Decided | Signalled | Spoilt
+_OfDraws = Started | Linked | Spent | Detached | Ended | Stepped | Gave | Decided
+Record = _OfDraws | Loaded | Fetching | Signalled | Spoilt
 
 
 class Stalled(Struct, gc=False):

@@ -18,6 +18,8 @@ LOADING = """
         if affinity == "fails once" and not os.path.exists("failed"):
             open("failed", "w").close()
             raise OSError("no such file")
+        if affinity == "too large":
+            os.kill(os.getpid(), 9)
         time.sleep({"slow": 1.5, "hangs": 3600}.get(affinity, 0))
         models.append(affinity)
 """
@@ -96,4 +98,15 @@ async def test_a_load_that_hangs_does_not_outlast_its_grants(form):
         await rig.until(loads)
         rig.leader.order(Do.RECALL, row)
         assert await rig.ended([row]) == ["DENIED"]
+        assert await rig.ended(rig.add(params="next", affinity="next")) == ["SCORED"]
+
+
+@pytest.mark.parametrize("form", [*FORMS, "in place"])
+async def test_a_load_that_kills_its_process_costs_a_draw_and_says_why(form):
+    """Or it would be tried for ever, and the leader would hear nothing."""
+    async with rig_for(form) as rig:
+        [row] = rig.add(params="too large", affinity="too large", on_error={"": 0})
+        [end] = await rig.ended([row])
+        assert end in ("LOST ERROR", "DENIED ERROR") and loads() == ["too large"]
+        assert "signal 9" in row.trace and "loading 'too large'" in row.trace
         assert await rig.ended(rig.add(params="next", affinity="next")) == ["SCORED"]

@@ -9,7 +9,7 @@ from clippool.model.preparing import Loader
 from clippool.worker.child.calls import THREAD_NAME
 from clippool.worker.child.journal import Journal
 from clippool.worker.child.run import CURRENT, Job, Run, raise_in_set_up
-from clippool.worker.messages import Spoilt
+from clippool.worker.messages import Fetching, Spoilt
 
 _Key = tuple[Loader, str | None, str]  # with an affinity, and a job's id if that matters
 
@@ -33,6 +33,7 @@ class Loading:
             return True
         if not self._under_way:
             self._under_way = key
+            self._journal.write(Fetching(brief.affinity))
             self._loaded = {one for one in self._loaded if one[0] != loader or one[1] == brief.affinity}
             load = partial(run.context.copy().run, self._load, key, run.job)
             threading.Thread(target=load, name=THREAD_NAME, daemon=True).start()
@@ -49,8 +50,10 @@ class Loading:
             traceback.clear_frames(error.__traceback__)  # they may hold most of a model
             with self._journal.lock:
                 self._errors[key], self._under_way = error, None
+                self._journal.write(Fetching())
         else:
             with self._journal.lock:
                 self._loaded.add(key)
                 self._under_way = None
+                self._journal.write(Fetching())
         self._on_end()
