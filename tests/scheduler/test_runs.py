@@ -187,3 +187,20 @@ def test_a_generator_that_is_stopped_in_its_first_set_up_loses_one_draw():
     world.join(1)
     world.finish()
     assert len(job.lost) == 1
+
+
+def test_a_lost_list_loses_no_rollout_that_it_only_replayed():
+    """A redo takes the shard's first scores while a list is running for the rest."""
+    world = fleet([1], "generator", steady(5))
+    job = world.submit(1, 4)
+    world.until(lambda: len(job.counted()) == 2)
+    world.kill(0, is_replaced=False)
+    agent = world.join(1, "list")
+    world.until(lambda: agent.virtual.begun)
+    world.run(3)
+    job.void, job.generation = {(0, 0), (1, 0)}, 1
+    world.load(job)
+    world.run(3)
+    world.kill(1)
+    world.finish()
+    assert {row.rollout for row in job.lost} == {2, 3}

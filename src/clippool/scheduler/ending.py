@@ -11,7 +11,7 @@ from clippool.scheduler import families, records, scores, seeding
 from clippool.scheduler import runs as shard_runs
 from clippool.scheduler.columns import NO_ROWS, Array, sizes_of, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ENDED, NO_SEAT, NO_SESSION, QUEUED
+from clippool.scheduler.tables import ENDED, NO_SEAT, QUEUED
 from clippool.wire.fleet import Do, Happened
 
 FULL_SHARE = 0.75  # of a worker's seats. Generators' windows never come to so many
@@ -98,11 +98,15 @@ def _lose_unseated(state: State, rows: Array, written: Array, due_at: float) -> 
 
 
 def _are_of_lists(state: State, rows: Array) -> Array:
-    """A worker that never greeted this leader shows its form only by having filled its seats."""
+    """Whether what is reserved behind these would have counted, had their calls scored.
+
+    A list with seats to spare was granted all of that. It only replays what a new leader has put behind it.
+    """
     draws, workers, worker = state.draws, state.workers, state.draws.worker[rows]
     is_full = np.bincount(draws.worker)[worker] > FULL_SHARE * shard_runs.MAX_MEMBERS
-    is_list = np.where(workers.session[worker] == NO_SESSION, is_full, ~workers.is_stepwise[worker])
-    flags: Array = is_list | draws.is_along[rows] & draws.is_follower[rows]
+    flags: Array = np.where(
+        workers.is_stepwise[worker], draws.is_along[rows] & draws.is_follower[rows], is_full
+    )
     return flags
 
 

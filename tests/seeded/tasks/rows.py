@@ -66,7 +66,7 @@ def check_rows(story, rows, oracle, counts):
         if row.stage == Stage.SCORED:
             _check_score(story, row, rows)
         elif row.stage != Stage.DENIED:
-            _check_age(story, row, rows)
+            _check_age(story, row)
             if row.stage == Stage.LOST and not row.is_void:
                 counts[f"lost as {row.cause.name.lower()}"] += 1
                 _check_loss(story, row, oracle)
@@ -136,13 +136,9 @@ def _has_hung(story, row):
     return row.cause == Cause.TIMEOUT and row.seconds >= (story.spec.rollout_timeout_s or 60)
 
 
-def _check_age(story, row, rows):
+def _check_age(story, row):
     """A failure that may get a declared score is held back, and its draw lasts until it could be told."""
     ran_s = row.run.ran_s(story.closed_at) if row.run else 0
-    if not row.run and row.worker.form == "list":  # a list also runs the rollouts that it had no seats for
-        call = (one for one in rows if one.run and one.worker is row.worker and one.stage == Stage.LOST)
-        alike = (one for one in call if one.seconds == row.seconds and _shares_a_call(story, row, one))
-        ran_s = max((one.run.ran_s(story.closed_at) for one in alike), default=0)
     if row.run and row.run.ended_as(Happened.FAILED) and story.spec.score_on_error is not None:
         ran_s += PROBE_S
     require(
