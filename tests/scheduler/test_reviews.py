@@ -4,7 +4,9 @@ import pytest
 
 from clippool.model.causes import Cause
 from clippool.scheduler import lengths, reviews
+from clippool.wire.fleet import Happened
 from tests.scheduler.fleet import Run
+from tests.scheduler.test_frames import send_instead
 from tests.scheduler.world import World
 
 
@@ -41,3 +43,15 @@ def test_a_new_leader_names_the_jobs_with_fewest_running_draws_first():
     for job in jobs:
         world.call("suspend", job.token)
     assert world.scheduler.ending_jobs() == [jobs[at].token for at in (1, 2, 0)]
+
+
+@pytest.mark.parametrize("turns", range(8))
+def test_a_kept_back_failure_stands_if_its_workers_silence_runs_out_as_a_review_begins(turns):
+    world = World(lambda *_: Run(40), turn_s=0.1)
+    worker, job = world.worker(1), world.submit(1, 1, score_on_error=0, redundancy="none")
+    world.run(1), world.worker(1), world.run(1 + turns / 10)
+    (one,) = worker.seats.values()
+    send_instead(worker, [(one.seat, world.now - one.began_at, Happened.STARTED, (), b"", b"", Cause.ERROR)])
+    worker.die()
+    world.finish()
+    assert job.scores() == {0: 0}

@@ -31,7 +31,7 @@ class Reviews:
     def __init__(self, state: State, silence: Silence, judge: Judge, now: float) -> None:
         self._state, self._silence, self._judge = state, silence, judge
         self._steps = deque[tuple[Callable[[Running, float], None], ...]]()  # that are left of this review
-        self._began_at = self.due_at = now
+        self.began_at = self.due_at = now
         self._groups, self.may_tidy = 0, False
 
     def advance(self, now: float) -> bool:
@@ -39,7 +39,7 @@ class Reviews:
         if not self._steps:
             resting.review(self._state, now)
             self._silence.review(now)
-            self._began_at = now
+            self.began_at = now
             if self._state.draws.count > DRAWS_AT_ONCE:
                 # A job may be loaded between two steps, and has no time limits until its lengths are read.
                 self._steps += (self._time, self._find_stuck), (self._find_slow,), (self._weigh,)
@@ -50,7 +50,7 @@ class Reviews:
             part(running, now)
         if not self._steps:
             pause_s = max(PAUSE_S_PER_DRAW * len(running.rows), PAUSE_S_PER_GROUP * self._groups)
-            self.due_at = self._began_at + max(pause_s, MIN_PAUSE_S)
+            self.due_at = self.began_at + max(pause_s, MIN_PAUSE_S)
         return not self._steps
 
     def _time(self, running: Running, _now: float) -> None:

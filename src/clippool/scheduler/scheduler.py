@@ -186,7 +186,8 @@ class Scheduler:
         if state.limits.count:
             limits.review(state, now)
         is_reviewed = now >= self._reviews.due_at and self._reviews.advance(now)
-        if not is_reviewed and now >= self._give_up_at:
+        # A second look at silence, before the next turn has settled them, would lose the first one's ends.
+        if now >= self._give_up_at and now > self._reviews.began_at:
             self._silence.review(now)
         if is_swept := now >= self._sweep_at and state.jobs.count:
             hasty.hold_back(state, now)
