@@ -143,6 +143,14 @@ def test_notes_are_taken_and_logged_with_their_jobs_part_and_a_claim_gives_them_
     assert held.note == note and held.age_s == cluster.job(A).age_s(cluster.now) >= 5
 
 
+def test_a_replica_logs_no_note_of_a_job_that_it_lacks_since_that_may_have_been_deleted():
+    cluster, notes = Cluster.with_job(), [Note(spent={1: {"dollars": 3.0}})]
+    write = write_of(cluster.map.version, Part(KEY, 1))
+    write.notes = {KEY: notes, KEY + 1: notes}
+    take_write(replica := cluster.replicas[A], write, cluster.now)
+    assert replica.out.records[-1].notes == {KEY: notes}
+
+
 def test_a_promise_moves_with_a_copy_of_its_job():
     cluster = Cluster.with_job()
     cluster.claim(A, 3)

@@ -254,4 +254,6 @@ def _for_the_log(write: Write, heads: Heads, are_logged: Flags) -> Write:
     (heads := heads.compress(are_logged))["ages"] = 0
     rows, scores, text = columns
     runners = write.runners if rows else {}
-    return Write(write.version, heads.tobytes(), rows, scores, text, b"", runners, notes=write.notes)
+    keys = write.notes.keys() & heads["key"].tolist() if write.notes else ()
+    notes = {key: write.notes[key] for key in sorted(keys)}
+    return Write(write.version, heads.tobytes(), rows, scores, text, b"", runners, notes=notes)
