@@ -221,7 +221,7 @@ def test_a_sweep_leaves_room_for_its_teams_other_tasks_and_many_tasks_leave_room
         pass
     assert all(reducer.submit(of("other"), "greedy") for _ in range(50))
     assert not reducer.submit(of("sweep"), "greedy")
-    assert not all(reducer.submit(of(f"t{number}"), "greedy") for number in range(4000))
+    assert not all(reducer.submit(of(f"t{number}"), "greedy") for number in range(1000))
     assert all(reducer.submit(of("sweep"), "modest") for _ in range(50))
 
 

@@ -1,4 +1,4 @@
-"""What one reducer knows of jobs' labels, priorities and deletions. `proofs/deletion.pml` models those."""
+"""What one reducer knows of jobs' labels, priorities and deletions. `proofs/deletion.pml` models the last."""
 
 from collections import defaultdict
 from collections.abc import Callable
