@@ -12,6 +12,7 @@ from clippool.dispatch.lending import Borrower
 from clippool.dispatch.loans import GATHER_S, UNLIMITED, Keeper, Loan, fair_shares
 from clippool.model.draws import Stage
 from clippool.wire.fleet import Happened
+from tests.scheduler.agents import Agents
 from tests.scheduler.fleet import Run
 from tests.scheduler.scripts import Script, result_of, saved, unscored
 
@@ -255,3 +256,13 @@ def test_a_job_that_only_a_slow_worker_may_run_gets_its_share_of_a_limit(has_riv
     job.without = frozenset("123")
     world.load(job)
     assert world.until(lambda: len(world.starts_of(job)) == 2, 60) < 10
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_shard_that_one_pool_takes_under_a_limit_leaves_the_next_pool_no_debt():
+    world = Agents([1], "generator", lambda *_: (1.0, 0.5), turn_s=0.1)
+    world.join(1, "rollout"), world.run(1)
+    for owner in "ab":
+        world.submit(10, 6, owner, limits=("x",))
+    world.scheduler.allow("x", UNLIMITED, math.inf, world.now)
+    world.finish()

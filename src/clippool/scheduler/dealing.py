@@ -127,7 +127,7 @@ class Dealer:
             withheld = self.supply - limits.share_out(state, np.minimum(self.supply, reach))
             withheld *= state.jobs.limits[:, 0] > 0
         for own, may_run, seats in pools:
-            supply = (self.supply - withheld) * may_run
+            supply = np.maximum(self.supply - withheld, 0) * may_run  # a shard may have taken more
             if is_by_shard := state.workers.runs_shards.item(own[0]):
                 self._reruns = runs.gather(state, self._reruns, may_run)
                 supply = np.minimum(
