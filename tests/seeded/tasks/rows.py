@@ -225,7 +225,8 @@ def _was_given_up_first(story, row, verdict):
 
 def _turned_up_later(story, row, verdict):
     """Whether this score came after that verdict, or lay unsaved where the verdict's leader could not see."""
-    own = story.verdicts[row.rollout, row.draw]
+    # An earlier leader may have withdrawn a grant of the same number, and saved neither.
+    own = [one for one in story.verdicts[row.rollout, row.draw] if one.stage != Stage.DENIED]
     return bool(verdict) and (
         verdict.at < own[0].at or any(one.stage == Stage.LOST and one.leader == verdict.leader for one in own)
     )
