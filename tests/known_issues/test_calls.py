@@ -4,13 +4,17 @@ import asyncio
 
 import pytest
 
+from clippool.model.job import Failure
+from clippool.model.note import Note
 from clippool.model.quotas import Quota
+from clippool.model.spec import key_of
 from clippool.model.stop import Goal
 from clippool.model.tokens import Caller
 from clippool.server import jobs
 from clippool.server.access import Access
 from clippool.server.routing import Request, Response
 from tests.known_issues.test_bounds import known
+from tests.reducer.staging import links_of
 from tests.reducer.test_ended_rows import rerun, whole_report
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_single_rollouts import Team, pairs
@@ -61,3 +65,20 @@ async def test_a_from_job_has_the_old_whole_report_that_its_cancelled_job_would_
     await after.send(pairs([0, 2]), worker="sound")
     await asyncio.sleep(3)
     assert (await after.read()).status == "final"
+
+
+@known("a read confirms a job's rows with a quorum, but not its notes")
+@scenario
+async def test_a_failure_that_a_reader_was_shown_is_still_there_after_its_only_replica_is_lost(world):
+    team, key = await Team(world).submit(), key_of("job")
+    await asyncio.sleep(0.3)
+    for name, process in world.processes.items():
+        if name.startswith("n0") and (job := process.reducer.state.jobs.get(key)):
+            job.take_note(Note(failures=[Failure(0, "it broke")]), 0)
+    shown = []
+    for reader, lost in ("n0/0", "n2"), ("n1/0", "n0"):
+        world.cuts.clear()
+        world.cuts.update(links_of(world, lost))
+        team.via = reader
+        shown.append(len((await team.read()).progress.failures))
+    assert shown[0] <= shown[1]

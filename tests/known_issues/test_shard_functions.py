@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from clippool.scheduler import runs
 from tests.known_issues.test_bounds import known
-from tests.scheduler.agents import losses_of
+from tests.scheduler.agents import except_first, losses_of
 from tests.scheduler.scripts import result_of
 from tests.scheduler.test_first_draws import fleet, steady
 from tests.scheduler.test_summaries import begin, reports_of, small_tables  # noqa: F401
@@ -40,3 +41,14 @@ def test_a_list_that_dies_alone_has_the_same_causes_in_its_rows_and_its_result()
     world.after(15, world.kill, 0)
     world.finish()
     assert result_of(job).redrawn == losses_of(job)
+
+
+@known("a list's unseated rollouts are granted in one turn, and lost in the next")
+def test_a_long_list_that_fails_just_before_its_leader_goes_loses_each_rollout_once(monkeypatch):
+    monkeypatch.setattr(runs, "MAX_MEMBERS", 8)
+    world = fleet([1], "list", except_first([(0, 15)], (None, 1), steady(1)))
+    job, world.audit = world.submit(1, 20), lambda: None
+    world.until(lambda: job.lost)
+    world.new_leader()
+    world.finish()
+    assert losses_of(job) == {"error": 20}
