@@ -3,11 +3,13 @@
 from contextlib import closing
 from itertools import product
 
+import msgspec
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 import clippool
+from clippool.model.fleet import WorkerList, WorkerStatus
 from tests.commands import run
 from tests.monitoring.browsing import PHONE, needs_chromium, region, sign_in, strict_page
 from tests.promises.test_teams import make_token
@@ -218,9 +220,9 @@ def test_an_open_page_follows_its_jobs_sharing(page, cluster, name):
 
 
 def test_a_worker_of_two_tasks_counts_once(page, cluster):
-    worker = {"name": "twice", "standing": "banned", "live": True, "closed_jobs": [], "speed": None}
-    workers = [worker | {"task": task, "slots": 1, "shards": 0, "failures": 0} for task in ("a:run", "b:run")]
-    page.route("**/v1/workers", lambda route: route.fulfill(json={"workers": workers, "partial": False}))
+    worker = {"name": "twice", "standing": "banned", "live": True, "slots": 1}
+    listed = WorkerList([WorkerStatus(**worker, task=task) for task in ("a:run", "b:run")])
+    page.route("**/v1/workers", lambda route: route.fulfill(json=msgspec.to_builtins(listed)))
     sign_in(page, cluster)
     expect(region(page, "Slow and suspect workers").get_by_text("twice")).to_have_count(1)
     page.get_by_role("link", name="Workers", exact=True).click()
