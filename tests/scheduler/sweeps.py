@@ -88,7 +88,7 @@ class Loader(Agent):
         seconds, end = super()._behave(brief, grant)
         process, now = self.virtual.filling
         wait_s = 0 if world.loads_first and brief.affinity else self.virtual.load(process, brief, now)
-        if isinstance(self.virtual, _Shards):  # its rollouts run in turn, so only the first waits
+        if isinstance(self.virtual, _Shards) and not process.is_waiting:  # only its first rollout waits
             process.ready_at = -math.inf
         return seconds + wait_s, end
 

@@ -5,11 +5,12 @@ import pytest
 from tests.scheduler.sweeps import Fleet, scores_in
 
 
-def sweep_of(is_broken, models=12):
+def sweep_of(is_broken, models=12, on=range(3)):
     """`is_broken(model, benchmark)` may change with time. A load takes 5 s, and so does a job."""
 
-    def draw(*_):
-        return (None, 0.01) if is_broken(*map(int, world.running.labels.values())) else (1.0, 1.0)
+    def draw(worker, *_):
+        fails = worker in on and is_broken(*map(int, world.running.labels.values()))
+        return (None, 0.01) if fails else (1.0, 1.0)
 
     world = Fleet([8] * 3, "rollout", draw, turn_s=0.1)
     world.run(3)
@@ -41,3 +42,21 @@ def test_a_checkpoint_that_is_repaired_is_run_while_others_still_wait():
     broken.clear()
     world.until(lambda: all(jobs[0, at].over_at for at in range(4)), 300)
     assert all(scores_in(jobs[0, at]) == 40 for at in range(4)) and not jobs[47, 3].over_at
+
+
+def test_an_outage_that_is_shorter_than_a_load_costs_none():
+    outage = []
+    world, _ = sweep_of(lambda *_: bool(outage), models=6)
+    world.run(7)
+    outage.append(True)
+    world.run(2)
+    outage.clear()
+    world.finish()
+    assert len(world.loads) == 6
+
+
+@pytest.mark.parametrize(("model", "on"), [(0, [1, 2]), (4, [0, 1])])
+def test_a_checkpoint_that_two_workers_fail_reaches_the_third(model, on):
+    world, jobs = sweep_of(lambda one, _: one == model, models=9, on=on)
+    world.finish()
+    assert all(scores_in(job) == 40 for job in jobs.values())

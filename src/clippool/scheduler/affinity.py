@@ -178,7 +178,7 @@ class _Plan:
                 return
             is_worth[held] &= workers.shuns_until[worker] < now
             if unfit := state.strikes.unfit.get(worker):
-                is_worth &= view.are_ready_without(unfit)
+                is_worth &= ~np.isin(view.head, list(unfit))
             if is_worth.any():
                 self._send(view, worker, self._first(view, where(is_worth)))
 

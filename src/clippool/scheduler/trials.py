@@ -69,7 +69,8 @@ def _begin(state: State, rows: Array, now: float) -> None:
                 & (placing.are_held(state, slice(None), job) | is_spare | is_starved[job])
             )
         ):
-            able = held if len(held := able[placing.are_held(state, able, job)]) else able
+            if now <= jobs.troubled_since[job] + state.load_s:  # after that, its holders may be the cause
+                able = held if len(held := able[placing.are_held(state, able, job)]) else able
             idle = able[workers.busy[able] < workers.slots[able]]
             _grant(state, job, worker := state.random.choice(idle if len(idle) else able), now)
             is_due[worker] = False
@@ -79,7 +80,8 @@ def _begin(state: State, rows: Array, now: float) -> None:
             is_fit &= placing.are_held(state, worker, slice(None))
         fit = where(is_fit & ~jobs.is_out & placing.may_try(state, worker, slice(None)))
         if len(fit := np.intersect1d(fit, list(unfit[worker])) if is_sound[worker] else fit):
-            if workers.is_failing[worker] and workers.trials[worker] < 0:  # the fault may be its affinity's
+            is_lasting = workers.trials[worker] < 0 and now > workers.failing_since[worker] + state.load_s
+            if workers.is_failing[worker] and is_lasting:  # the fault may be its affinity's
                 best = fit[jobs.affinity[fit] != workers.affinity[worker]]
             else:
                 best = fit[placing.are_held(state, worker, fit)]
