@@ -1,7 +1,7 @@
 # A record of steering and spending under faults
 
 Pins, budgets, rates, preemption, affinities, needs, drains and cancels by label were new, and no record had them. Someone who wrote none of them repeated
-[5391](5391-the-record-under-faults-repeated.md) with all of them in the load. Each record had 11 real workers and three teams, on three cores of an overloaded machine.
+[5391](5391-the-record-repeated.md) with all of them in the load. Each record had 11 real workers and three teams, on three cores of an overloaded machine.
 
 ## The promises
 
@@ -33,7 +33,7 @@ Seeds 57111 to 57116 had 935 jobs, 135,728 draws, 85 faults of nodes, 186 of wor
 Of 579 intervals, 99% held the truth. The bias toward quick outcomes was 0.01 ± 0.03 standard errors with stand-ins, and 0.18 ± 0.04 in resumed jobs, whose plain mean's was 0.57.
 With healthy nodes, the last start came at most 1.4 s after a budget was spent. The worst burst was 0.6 s of a rate.
 
-The checker caught 46 of 47 forgeries. It missed a named limit that was lowered by one. That rule did flag a real excess, below.
+The checker caught 46 of 47 forgeries of seed 57104. It missed a named limit that was lowered by one, since that load stayed under it. It caught the same forgery of seed 57117.
 
 ## Fixed
 
