@@ -139,9 +139,9 @@ def test_a_run_that_ends_with_an_error_closes_its_job_if_every_sample_ran(option
 
 
 def test_a_shard_with_a_crashed_epoch_is_saved_before_the_next_evaluation(options, client, name, monkeypatch):
-    def evaluate(*arguments):
+    def evaluate(*arguments, **more):
         counted.append(len(client.job(name).status().progress.counted))
-        return original(*arguments)
+        return original(*arguments, **more)
 
     counted, original = [], clippool.inspect.live.evaluate
     monkeypatch.setattr(clippool.inspect.live, "evaluate", evaluate)
