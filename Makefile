@@ -3,7 +3,7 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 INSTALL := pip install --quiet --disable-pip-version-check
-BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
+BUILD_INPUTS := pyproject.toml $(wildcard setup.py) $(shell find src -name '*.[ch]')
 CORES := $(shell $(PYTHON) -c "import os; print(len(os.sched_getaffinity(0)))")
 share = $(shell $(PYTHON) -c "print(max($(CORES) * $(1) // 8, 2))")
 # Tests run in pools. One that starts a cluster needs several cores at times, and mostly waits.
