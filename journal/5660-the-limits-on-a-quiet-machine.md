@@ -34,7 +34,7 @@ Spreading the review cut its turns from 0.14 s to 0.05 at the median, and from 0
 | Map phases that ended | Jobs | Half | 90% | 99% | Last |
 |---|---|---|---|---|---|
 | Before the zone was lost | 1,665 | 0.24 | 0.41 | 0.72 | 1.4 |
-| In the 22 s after its leader was | 176 | 6.0 | 21 | 32 | 34 |
+| From 2 s before its leader was, to 22 s after | 176 | 6.0 | 21 | 32 | 34 |
 | From 100 s after that to the hold's end | 1,159 | 0.30 | 0.68 | 2.0 | 3.2 |
 | In the drain | 2,181 | 0.30 | 0.84 | 1.7 | 23 |
 
