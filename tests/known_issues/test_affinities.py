@@ -7,7 +7,7 @@ import pytest
 from tests.scheduler.evaluations import result_of
 from tests.scheduler.sweeps import Fleet
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
 def test_a_broken_worker_spoils_no_result_of_a_sweep():

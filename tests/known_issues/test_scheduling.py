@@ -1,4 +1,4 @@
-"""Open bugs of scheduling. The README's known issues describe each."""
+"""Open bugs of scheduling. docs/known-issues.md describes each."""
 
 from tests.known_issues.test_bounds import known
 from tests.scheduler.agents import Agents

@@ -1,4 +1,4 @@
-"""Limits that the scheduler of release 0.15 met. The README's known issues describe each."""
+"""Limits that the scheduler of release 0.15 met. docs/known-issues.md describes each."""
 
 from random import Random
 
