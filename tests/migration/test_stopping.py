@@ -20,7 +20,7 @@ from tests.migration.upgrading import (
     submit_staged,
     worker_of,
 )
-from tests.node.harness import cli, eventually
+from tests.node.harness import await_witnesses, cli, eventually
 from tests.plain_http import Api, report
 
 pytestmark = pytest.mark.integration
@@ -122,6 +122,7 @@ def test_an_old_program_that_starts_late_gets_no_vote_and_refuses_upgraded_data(
     with cluster_of("0.15.0", tmp_path) as cluster:
         job = (api := Api(cluster)).submit(10)
         api.save(job, range(3))
+        await_witnesses(cluster, "n1", "n2")  # a new cluster of 0.15 can be healthy just before it has them
         cluster.kill(*cluster.names)
         start_on(None, cluster, "n1", "n2")
         cluster.wait_healthy("n1", "n2")

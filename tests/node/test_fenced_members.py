@@ -9,8 +9,7 @@ import pytest
 from clippool.model.cluster import Tuning
 from clippool.node.link import Link
 from clippool.node.local import LocalCluster
-from clippool.storage.off_disk import OffDiskNote
-from tests.node.harness import Writer, by_rank, cli, copy_disk, eventually, settle, waiting
+from tests.node.harness import Writer, await_witnesses, by_rank, cli, copy_disk, eventually, settle, waiting
 from tests.node.test_ledger_faults import prepare
 
 pytestmark = pytest.mark.integration
@@ -25,11 +24,6 @@ def voters(cluster, name):
 
 def await_voters(cluster, *names):
     eventually(lambda: all(voters(cluster, name) == set(names) for name in names), f"the voters {names}")
-
-
-def await_witnesses(cluster, *names):
-    notes = [OffDiskNote(cluster.data_dir(name), "ledger-end") for name in names]
-    eventually(lambda: all(note.read() for note in notes), "the witnesses")
 
 
 def test_nodes_restart_on_their_witnesses_word_while_another_is_down(own, writer):

@@ -199,6 +199,17 @@ def test_a_member_is_healthy_only_once_its_witness_would_let_it_restart(tmp_path
         assert MemberWitness("n1", cluster.data_dir("n1"), cluster.data_dir("n1") / "ledger").is_following
 
 
+def test_a_new_ledgers_witness_begins_before_it_has_a_map(spare, monkeypatch):
+    """The reducers can write the map and be healthy before the member looks again."""
+    mock_sleep(monkeypatch, side_effect=[None, EOFError])
+    monkeypatch.setattr(admin, "connect", mock.MagicMock())
+    monkeypatch.setattr(module, "read_map", mock.AsyncMock(return_value=None))
+    spare.applied_index, spare.witness.begin, spare._reports = 1, mock.AsyncMock(), mock.AsyncMock()
+    with pytest.raises(EOFError):
+        asyncio.run(spare._prepare_for_restarts())
+    assert spare._is_prepared and spare.witness.begin.await_count == 1
+
+
 def test_a_member_that_hangs_is_unhealthy_and_then_started_again(tmp_path):
     with LocalCluster(tmp_path, reducers=1) as cluster:
         os.kill(hung := cluster.ledger_pid("n1"), signal.SIGSTOP)

@@ -20,6 +20,7 @@ from clippool.ledger.members import Member, MemberInfo, members_known_to
 from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
+from clippool.model.spec import FORMAT
 from clippool.node import guard
 from clippool.node.children import Backoff, relay, running
 from clippool.node.config import Config
@@ -542,13 +543,12 @@ class LedgerProcess:
                 async with admin.connect(roster.voters, self._tls) as ledger:
                     ledger.give_up_after_s = PREPARE_TIMEOUT_S
                     partition_map, passed = await read_map(ledger, fresh=True), roster.fenced
-                if not partition_map:
-                    self._is_prepared = True  # the reducers say what they wait for
-                elif partition_map.known_format < WITNESS_FORMAT:
+                known_format = partition_map.known_format if partition_map else FORMAT
+                if known_format < WITNESS_FORMAT:
                     self._is_prepared = True
                     await asyncio.sleep(AWAIT_FORMAT_S)
                 else:
-                    await self._begin_witness(withdrawals, partition_map.known_format)
+                    await self._begin_witness(withdrawals, known_format)
 
     async def _begin_witness(self, withdrawals: int, known_format: int) -> None:
         if is_new := not self.witness.is_following:

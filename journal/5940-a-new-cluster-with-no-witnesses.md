@@ -1,0 +1,14 @@
+# A new cluster was healthy before it had witnesses
+
+**The problem.** One CI run failed `test_an_old_program_that_starts_late_gets_no_vote_and_refuses_upgraded_data`. It founds a cluster of 0.15, kills it, and starts two of its three nodes. Both waited for the third.
+
+**The cause.** A member that found no map of partitions in the ledger called itself ready, and looked again 0.5 s later. Only then did it begin its witness. Reducers can write the map and be healthy within that time.
+On busy cores, one of eight new clusters of 0.15 was healthy with no witness on any node. Waiting for the third node is then right, since nothing vouches for the two disks.
+
+| Option | Why not |
+|---|---|
+| Wait for witnesses in each test | A user's script that restarts a new cluster would meet the same wait |
+| Stay unhealthy until there is a map | The reducers already say that they wait for it, in more detail |
+| **Begin the witness with no map** | Chosen. Only this release founds a ledger, so its format is known |
+
+0.15 cannot be changed, so that test now waits for the old cluster's witnesses before it kills it. Its assertions and limits are the same.
