@@ -14,6 +14,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.ingest.validation import Judge
 from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import Sealed, conclude
+from clippool.protocol.reports.values import Closed
 from clippool.reducer import lending, pooler, resends
 from clippool.reducer.lending import Lending
 from tests.protocol.written import GRANTED
@@ -134,6 +135,27 @@ def test_jobs_that_are_pooled_beside_the_loop_are_lent_too(monkeypatch):
         assert pooled["n0/0"] <= 36 and pooled.total() <= 64
 
     monkeypatch.setattr(costs, "MAX_LIGHT_S", 0)
+    monkeypatch.setattr(Process, "_offload", slowly)
+    run(scenario)
+
+
+def test_costly_jobs_are_pooled_once_and_seldom_lent_though_one_reducer_seals_its_own_first(monkeypatch):
+    async def slowly(_, work):
+        await asyncio.sleep(0.08)
+        return work()
+
+    async def scenario(world):
+        first, *others = [await jobs_led_by(world, f"n{at}/0", 16) for at in range(3)]
+        pooled, lent = spy_on(monkeypatch, pooler, "conclude"), spy_on(monkeypatch, Lending, "pooled_by")
+        world.spawn(send(world, first))
+        await asyncio.sleep(0.05)
+        await send(world, later := others[0] + others[1])
+        for job in first + later:
+            assert isinstance(await world.call(lambda one, job=job: one.jobs.wait(job, 5), "n1/0"), Closed)
+        await asyncio.sleep(1)
+        assert len(pooled) == 48 and len(lent) <= 4
+
+    monkeypatch.setattr(pooler, "_pooling_s", lambda _: 0.08)
     monkeypatch.setattr(Process, "_offload", slowly)
     run(scenario)
 

@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from operator import itemgetter
 
@@ -30,7 +30,10 @@ MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait fo
 MAX_PASSED_SOURCES = 20_000
 # A reducer offers at most this often, and only while so many of its siblings' jobs are sealed.
 OFFER_EVERY_S, MIN_OTHERS = 0.005, 2
+OFFER_EVERY_SHARE = 1 / 8  # of the work that it had left at its last offer, if that is longer
 MAX_LENT_S, MAX_JOBS = 0.005, 4  # for one offer
+# A sibling that owes so much gets no more. As a burst begins, it may only have yet to seal its own jobs.
+MAX_OWED_S = 0.03
 MIN_LEAD = 1.5  # times the borrower's work. Where all are equally far behind, loans would only add to it
 LOAN_TIMES = 6  # a loan is overdue after so many times its work
 MAX_LENT_BYTES = 8 * 2**20  # of one job, which is copied and encoded in one step
@@ -51,6 +54,10 @@ class _Waiting:
     def is_needed(self) -> bool:
         return self.asker.needs(self.sealed)
 
+    @cached_property
+    def may_be_lent(self) -> bool:
+        return self.sealed.reports.size_bytes <= MAX_LENT_BYTES
+
 
 def _weight(sealed: Sealed) -> int:
     return costs.weight_of(sealed.entry.spec, sealed.reports)
@@ -58,10 +65,6 @@ def _weight(sealed: Sealed) -> int:
 
 def _pooling_s(sealed: Sealed) -> float:
     return costs.pooling_s(sealed.entry.spec, _weight(sealed))
-
-
-def _may_lend(sealed: Sealed) -> bool:
-    return sealed.reports.size_bytes <= MAX_LENT_BYTES
 
 
 def _lean(sealed: Sealed) -> Sealed:
@@ -87,7 +90,7 @@ class Pooler:
         self._state, self._count_unsealed = state, count_unsealed
         self._lent: dict[int, float] = {}  # of some that wait, by key: when the loan is overdue
         self._offers: dict[str, float] = {}  # that it has yet to answer
-        self._offered_at = -math.inf
+        self._next_offer_at = -math.inf
         self._owed_s = defaultdict[str, float](
             float
         )  # by sibling: the loans that its offers may not count yet
@@ -97,6 +100,7 @@ class Pooler:
         self._waiting, self._short = deque[_Waiting](), deque[_Waiting]()
         self._turn_ended_at = 0.0
         self._short_thread, self._long_thread = asyncio.Lock(), asyncio.Lock()
+        self._own_turn = asyncio.Lock()  # its own short jobs queue here, so that a borrowed one passes them
 
     @property
     def delay_s(self) -> float:
@@ -147,7 +151,7 @@ class Pooler:
             self._take_turn()
 
     async def _pool_short(self) -> None:
-        async with self._short_thread:
+        async with self._own_turn, self._short_thread:
             if (one := self._next_of(self._short)).is_needed:
                 with self._counting(one.work_s):
                     self._on_pooled(one.key, one.sealed, await self._conclude_beside(one.sealed))
@@ -189,9 +193,10 @@ class Pooler:
 
     def offer_if_others_wait(self) -> None:
         others = len(self._state.burst) - len(self._waiting) - len(self._short) - len(self._beside)
-        if others >= MIN_OTHERS and self._now() > self._offered_at + OFFER_EVERY_S:
-            self._offered_at = self._now()
-            self._lending.offer(self._left_s(self._own()))
+        if others >= MIN_OTHERS and self._now() > self._next_offer_at:
+            left_s = self._left_s(self._own())
+            self._next_offer_at = self._now() + max(OFFER_EVERY_S, OFFER_EVERY_SHARE * left_s)
+            self._lending.offer(left_s)
 
     async def _conclude_borrowed(self, sealed: Sealed) -> Pooled:
         try:
@@ -212,11 +217,11 @@ class Pooler:
     def _lend(self) -> None:
         """To the idlest first, for as long as that brings the later of their two ends sooner."""
         offers, self._offers, own = self._offers, {}, self._own()
-        left_s, spare = self._left_s(own), [one for one in own[1:] if _may_lend(one.sealed)]
+        left_s, spare = self._left_s(own), [one for one in own[1:] if one.may_be_lent]
         for sibling, their_s in sorted(offers.items(), key=itemgetter(1)):
             spare.sort(key=lambda one: sibling in one.asker.placement.reducers)  # those need not travel
             lent_s, their_s = 0.0, their_s + self._owed_s[sibling]
-            for _ in range(min(len(spare), MAX_JOBS)):
+            for _ in range(min(len(spare), MAX_JOBS) if self._owed_s[sibling] < MAX_OWED_S else 0):
                 work_s = spare[-1].work_s
                 if lent_s >= MAX_LENT_S or left_s <= MIN_LEAD * (their_s + lent_s) + 1.5 * work_s:
                     break
