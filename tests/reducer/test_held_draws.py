@@ -318,3 +318,15 @@ async def test_a_listed_uri_outlasts_the_same_score_with_none(world):
     listed = await uris()
     await leader.write([row._replace(uri=b"") for row in rows])
     assert await uris() == listed
+
+
+@scenario
+async def test_the_draws_that_a_redo_of_their_worker_stops_are_unmetered(world):
+    leader = await Leader(world).submit(budget={"dollars": 50})
+    await leader.write(scores(range(3), stage=GRANTED, runner=V))
+    await leader.call("redo", [], ["v"])
+    await asyncio.sleep(1)
+    await leader.write(
+        scores(range(ROLLOUTS), draw=0)[3:] + scores(range(3), draw=1), generation=1, is_over=True
+    )
+    assert (await leader.result()).unmetered_draws == 3

@@ -7,6 +7,7 @@ import pytest
 from clippool.model.censoring import has_age
 from clippool.model.draws import Stage
 from clippool.model.fleet import Verdict
+from clippool.protocol.job.spent import count_unmetered
 from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.drawn_cells import lost_lists
 from clippool.protocol.reports.draws.voiding import after_redos, void_rows
@@ -215,3 +216,16 @@ def test_a_worker_that_is_put_out_takes_its_ages_and_leaves_every_other_loss(see
         if f"w{worker.number}" not in out and draw < counted[rollout].draw:
             assert fleet.job.rows[rollout, draw].stage == Stage.LOST
             assert f"w{worker.number}" in [one.lost_by[0] for one in lost[rollout]]
+
+
+@pytest.mark.parametrize("way", ["ban", "worker", "shards"])
+def test_only_the_draws_that_a_redo_cuts_off_are_unmetered(way):
+    """Each worker has ended two draws and runs two more."""
+    fleet = run_to(Redoing([2, 2], lambda *_: (1.0, 100), 8, close="hold"), 150)
+    if way == "ban":
+        fleet.ban(0)
+    else:
+        fleet.redo(**{"workers": [0]} if way == "worker" else {"shards": fleet.dealt_to([0])})
+    run_to(fleet, 1000)
+    once = after_redos(fleet.job.draws(), fleet.redos, 1)
+    assert count_unmetered(once) == count_unmetered(after_redos(once, fleet.redos, 1)) == 2

@@ -1,4 +1,7 @@
-"""Keeps this reducer's list of drained workers current. It is read before the reducer may lead a task."""
+"""Keeps this reducer's list of drained workers current.
+
+It is read before the reducer may lead a task, both at its start and when it is back from being cut off.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -22,12 +25,17 @@ class Drains:
         reducer.peers.handle_extension("drained", self._on_told)
 
     async def _start(self) -> None:
-        while not self._answered:
+        await self.catch_up()
+        self._reducer.tasks.every(FOLLOW_EVERY_S, self._follow)
+
+    async def catch_up(self) -> None:
+        """Returns once a read that began after this call has been answered."""
+        asked = self._asked
+        while self._answered <= asked:
             try:
                 await self._read()
             except Unavailable:
                 await asyncio.sleep(10 * RETRY_S)
-        self._reducer.tasks.every(FOLLOW_EVERY_S, self._follow)
 
     async def _follow(self) -> None:
         """A scan is cheap but may be stale, so it only says whether to read."""

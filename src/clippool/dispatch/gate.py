@@ -87,6 +87,10 @@ class Gate:
         self._is_turning = False
 
     @property
+    def has_workers(self) -> bool:
+        return bool(self._links)
+
+    @property
     def is_cut_off(self) -> bool:
         return not self._port.places.reducers
 

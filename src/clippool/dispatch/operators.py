@@ -6,7 +6,6 @@ from abc import ABC, abstractmethod
 from contextlib import suppress
 from random import Random
 
-import msgspec
 from msgspec.structs import replace
 
 from clippool.dispatch.port import SchedulingPort
@@ -24,16 +23,8 @@ class Operators(ABC):
         self._port, self._verdicts, self._random = port, port.verdicts, random
 
     @abstractmethod
-    async def _statuses(self) -> list[bytes | None]:
-        """Each live reducer's list of `WorkerStatus`, or None if it did not answer."""
-
     async def statuses(self) -> tuple[list[WorkerStatus], bool]:
         """Of the workers that leaders know, live or gone, and whether any may be missing."""
-        answers = await self._statuses()
-        found = [
-            one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
-        ]
-        return found, None in answers or not answers
 
     async def workers(self) -> WorkerList:
         async def refresh() -> bool:

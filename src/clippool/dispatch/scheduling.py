@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -22,6 +23,7 @@ from clippool.dispatch.relayed import Answers, Carried, Frames, Peers
 from clippool.dispatch.slices import Slices
 from clippool.model.backlog import Backlog
 from clippool.model.errors import Unavailable
+from clippool.model.fleet import WorkerStatus
 from clippool.model.spec import Spec
 from clippool.protocol.reports.values import Entry
 from clippool.reducer import contained
@@ -32,8 +34,13 @@ UPKEEP_S = 1.0
 RETIRE_AFTER_S = 60.0  # with no jobs and no frames
 RESTART_AFTER_S = 1.0  # a scheduler that has failed
 STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 3.0, 0.25
+# A leader that has taken over counts nothing until its predecessor has stopped, and its workers have called.
+# It then waits for its jobs and for the workers that have their draws, but not for ever.
+SETTLE_S, MAX_SETTLE_S = 3.0, 10.0
+MAX_RETURN_S = 2.0  # then it leads all the same, since jobs must run while the ledger is down
 
 encode = msgspec.json.Encoder().encode
+_decode_statuses = msgspec.json.Decoder(tuple[list[WorkerStatus], bool]).decode
 logger = logging.getLogger(__name__)
 
 
@@ -53,6 +60,9 @@ class Scheduling(Operators):
         super().__init__(port, reducer.ports.random)
         self.gate = Gate(port, Credentials(reducer), self._random.getrandbits(64 - GATE_SHIFT))
         self.leaders: dict[str, Leader] = {}  # by task
+        # A reducer that was cut off has missed news, and leads again only after these.
+        self.before_return: list[Callable[[], Awaitable[None]]] = []
+        self._has_led, self._cuts, self._cuts_made_up = False, 0, 0
         self._reducer, self._keepers = reducer, Keepers(port, self._random)
         self._pieces, self._pinner = Pieces(self.gate), Pinner(port.name)
         self._early: dict[str, float] = {}  # when each began, of the leaders whose tasks are not here yet
@@ -63,7 +73,15 @@ class Scheduling(Operators):
         port.listen(self)
 
     def _is_here(self, task: str) -> bool:
-        return self._port.places.owner_of(task) == self._port.name
+        return self._cuts == self._cuts_made_up and self._port.places.owner_of(task) == self._port.name
+
+    def is_settled(self, task: str) -> bool:
+        """Whether the task's leader here can speak for all its jobs and workers."""
+        leader, now, moved_at = self.leaders[task], self._port.now(), self._port.places.moved_at
+        has_just_taken_over = leader.began_at > moved_at - SETTLE_S and now < moved_at + SETTLE_S
+        if has_just_taken_over or not self._is_here(task):
+            return False
+        return now > leader.began_at + MAX_SETTLE_S or leader.scheduler.has_all(len(leader.jobs))
 
     def _leader_of(self, task: str) -> Leader | None:
         """Others may see a task move here first. Until this reducer does, its scheduler loads nothing."""
@@ -132,14 +150,23 @@ class Scheduling(Operators):
         for leader in list(self.leaders.values()):
             leader.set_drained(names)
 
+    def _may_lack_a_leader(self) -> bool:
+        """Whether any task that this reducer knows of may be between two."""
+        entries = (job.entry for job in self._reducer.state.jobs.values())
+        return bool(self._failed) or (
+            self._port.now() < self._port.places.moved_at + SETTLE_S
+            and (self.gate.has_workers or any(entry and entry.spec.task for entry in entries))
+        )
+
     async def _statuses_here(self) -> bytes:
         parts, slices = list[bytes](), Slices(self._port)
+        is_partial = self._may_lack_a_leader() or not all(map(self.is_settled, self.leaders))
         for leader in [leader for task, leader in self.leaders.items() if task not in self._early]:
             with contained.reading("a list of workers"):
                 for some in leader.scheduler.roster(self._port.now()):
                     parts += [encode(some)[1:-1]] if some else []
                     await slices.pause()
-        return b"[%b]" % b",".join(parts)
+        return b"[[%b],%b]" % (b",".join(parts), encode(is_partial))
 
     # The port's `Listener`
 
@@ -155,6 +182,23 @@ class Scheduling(Operators):
             quarantine.on_closed(job)
 
     def on_moved(self) -> None:
+        if not self._port.places.reducers:
+            self._cuts += self._has_led and bool(self.before_return)
+        elif self._cuts != self._cuts_made_up:
+            self._reducer.tasks.once(("return", self._cuts), self._come_back, self._cuts)
+        self._has_led = bool(self._port.places.reducers)
+        self._follow_places()
+        self.gate.on_moved()
+
+    async def _come_back(self, cuts: int) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_RETURN_S):
+                for step in self.before_return:
+                    await step()
+        self._cuts_made_up = max(cuts, self._cuts_made_up)
+        self._follow_places()
+
+    def _follow_places(self) -> None:
         for task, leader in list(self.leaders.items()):
             if self._is_here(task):
                 self._early.pop(task, None)
@@ -162,7 +206,6 @@ class Scheduling(Operators):
             elif task not in self._early:
                 logger.info("the scheduler of task %s has left this reducer", task)
                 self._drop(task)
-        self.gate.on_moved()
 
     def on_letters(self, sender: str, frame: bytes) -> None:
         try:
@@ -221,9 +264,13 @@ class Scheduling(Operators):
         found: Backlog | None = msgspec.json.decode(answer, type=Backlog | None) if answer else None
         return found
 
-    async def _statuses(self) -> list[bytes | None]:
+    async def statuses(self) -> tuple[list[WorkerStatus], bool]:
         asked = (self._ask(one, _Question(), STATUSES_TIMEOUT_S) for one in self._port.live_reducers())
-        return await asyncio.gather(*asked)
+        answers, found = await asyncio.gather(*asked), list[WorkerStatus]()
+        is_partial = None in answers or not answers
+        for some, lacks_any in map(_decode_statuses, filter(None, answers)):
+            found, is_partial = found + some, is_partial or lacks_any
+        return found, is_partial
 
     async def _ask(self, reducer: str, question: _Question, timeout_s: float) -> bytes | None:
         with suppress(Unavailable):

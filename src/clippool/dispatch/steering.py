@@ -13,7 +13,7 @@ import msgspec
 from clippool.dispatch.drains import Drains
 from clippool.dispatch.leader import Leader
 from clippool.dispatch.port import SchedulingPort
-from clippool.dispatch.scheduling import Scheduling
+from clippool.dispatch.scheduling import SETTLE_S, Scheduling
 from clippool.dispatch.slices import Slices
 from clippool.model.amendments import JobPlace
 from clippool.model.errors import Unavailable
@@ -25,15 +25,13 @@ from clippool.scheduler.census import Asked
 T = TypeVar("T", Queue, Running)
 
 TIMEOUT_S = 2.0
-# A leader that has taken over counts nothing until its predecessor has stopped, and its workers have called.
-# It then waits for its jobs and for the workers that have their draws, but not for ever.
-SETTLE_S, MAX_SETTLE_S = 3.0, 10.0
 
 
 class Steering:
     def __init__(self, reducer: Reducer, port: SchedulingPort, scheduling: Scheduling) -> None:
         self._peers, self._port, self._scheduling = reducer.peers, port, scheduling
         self.drains = Drains(reducer, lambda: scheduling.set_drained(self.drains.names))
+        scheduling.before_return.append(self.drains.catch_up)
         reducer.state.amendments.on_priority = self._on_priority
         self._peers.handle_extension("queue", partial(self._on_asked, self._queue_here))
         self._peers.handle_extension("ps", partial(self._on_asked, self._running_here))
@@ -41,12 +39,6 @@ class Steering:
     def _on_priority(self, job: JobPlace, priority: int) -> None:
         for leader in list(self._scheduling.leaders.values()):
             leader.set_priority(job, priority)
-
-    def _is_settled(self, leader: Leader) -> bool:
-        now, moved_at = self._port.now(), self._port.places.moved_at
-        if leader.began_at > moved_at - SETTLE_S and now < moved_at + SETTLE_S:
-            return False
-        return now > leader.began_at + MAX_SETTLE_S or leader.scheduler.has_all(len(leader.jobs))
 
     async def _from_leaders(
         self, asked: Asked, read: Callable[[str, Leader, list[int]], T]
@@ -57,7 +49,7 @@ class Steering:
             await slices.pause()
             if asked.task not in (None, task) or self._scheduling.leaders.get(task) is not leader:
                 continue
-            if self._port.scheduler_of(task) == self._port.name and self._is_settled(leader):
+            if self._scheduling.is_settled(task):
                 tokens = [leader.jobs.token_of(job) or 0 for job in asked.jobs or ()]
                 with contained.reading(f"a read of task {task}"):
                     found.append(read(task, leader, tokens))

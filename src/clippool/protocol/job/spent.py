@@ -3,20 +3,18 @@
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.model.causes import Cause
-from clippool.model.draws import Draws, Stage, are_sent
+from clippool.model.draws import Draws, are_sent
 from clippool.model.note import Note
 from clippool.model.result import Result
 from clippool.model.spending import total_of
+from clippool.protocol.reports.draws.voiding import are_cut_off
 from clippool.protocol.reports.values import Entry
 
 
 def count_unmetered(draws: Draws) -> int:
     """The job's own draws that may have begun, and were cut off before their code had returned or raised."""
     rows = draws.array
-    stage, cause = rows["stage"] * ((rows["epoch"] > 0) & ~are_sent(rows)), rows["cause"]
-    are_cut = (stage == int(Stage.GRANTED)) | (stage == int(Stage.LOST)) & (cause != int(Cause.ERROR))
-    return int(np.count_nonzero(are_cut | (stage == int(Stage.SCORED)) & (cause == int(Cause.TIMEOUT))))
+    return int(np.count_nonzero((rows["epoch"] > 0) & ~are_sent(rows) & are_cut_off(rows)))
 
 
 def with_spent(result: Result, entry: Entry, note: Note, unmetered: int) -> Result:

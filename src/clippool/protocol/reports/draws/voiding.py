@@ -66,12 +66,22 @@ def without_ages(rows: DrawRows, which: Flags, *, as_unknown: bool = False) -> N
     rows["seconds"][have_ages] = 0 if as_unknown else _MIN_AGE_S * are_censored[have_ages]
 
 
+def are_cut_off(rows: DrawRows) -> Flags:
+    """Whether each may have begun, and was cut off before its code had returned or raised."""
+    stage, cause = rows["stage"], rows["cause"]
+    found: Flags = (stage == int(Stage.GRANTED)) | (stage == int(Stage.LOST)) & (cause != int(Cause.ERROR))
+    found |= (stage == int(Stage.SCORED)) & (cause == int(Cause.TIMEOUT))
+    found |= (stage == int(Stage.DENIED)) & rows["cut_short"] & ((cause == 0) | (cause == int(Cause.RETRIED)))
+    return found
+
+
 def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> Draws:
     """The draws as a reader that knows nothing of the redos must see them.
 
-    A void draw becomes DENIED, with the cause RETRIED if it had run to an end. But a lost one stays where
-    `Redos.outlasting` would keep it, with the age that this leaves it. A shard may have been named for
-    being slow, so its open draws are lost too, and unknown, unless the redo spared no report.
+    A void draw becomes DENIED, with the cause RETRIED if it had run to an end, and `cut_short` if it was
+    cut off. But a lost one stays where `Redos.outlasting` would keep it, with the age that this leaves it.
+    A shard may have been named for being slow, so its open draws are lost too, and unknown, unless the
+    redo spared no report.
     """
     if not any(one.request for one in redos):
         return draws
@@ -92,6 +102,7 @@ def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> 
     stay = (void["stage"] == Stage.LOST) & ~are_afresh
     have_ages = stay & (seconds > _MIN_AGE_S) & (are_censored | void["cut_short"])
     seconds[have_ages] = _MIN_AGE_S * (are_censored & ~are_named)[have_ages]
+    void["cut_short"][~stay] = are_cut_off(void)[~stay]
     void["cause"][~stay & (void["stage"] >= Stage.LOST)] = Cause.RETRIED
     seconds[~stay], void["stage"][~stay] = 0, Stage.DENIED
     (rows := rows.copy())[places] = void

@@ -1,4 +1,4 @@
-"""Open bugs of steering just after a fault."""
+"""Steering just after a fault."""
 
 import asyncio
 
@@ -8,7 +8,6 @@ from clippool.dispatch.places import Places
 from clippool.dispatch.steering import Steering
 from clippool.model.presence import PRESENT
 from clippool.protocol.placement.partitions import node_of
-from tests.known_issues.test_bounds import known
 from tests.reducer.staging import links_of
 from tests.seeded.schedule import run_schedule
 from tests.seeded.tasks import nodes
@@ -17,7 +16,6 @@ from tests.seeded.tasks.history import TASK, History
 pytestmark = pytest.mark.slow
 
 
-@known("a reducer that was not told of a drain reads it only every 5 s, and may lead before that")
 def test_a_drained_worker_starts_nothing_when_its_tasks_leader_is_back_from_a_cut(monkeypatch):
     drains, serve, started = {}, nodes.serve, []
 
@@ -60,7 +58,6 @@ def test_a_drained_worker_starts_nothing_when_its_tasks_leader_is_back_from_a_cu
     assert started == [0]
 
 
-@known("the list of workers is not partial while a task is between two leaders, as `queue` and `ps` are")
 def test_a_list_of_workers_that_lacks_a_busy_task_is_partial():
     """A worker of two tasks is otherwise shown only as `drained`, while the missing one's rollouts run."""
     are_right = []
