@@ -250,3 +250,49 @@ The rollouts of a job that overlap in a process share a log, of up to 1,000 epoc
 - **Spreadsheets.** Other separators, title lines, repeated headers and decimal commas are understood. A closing `Total` or `Average` row is left out.
   So is a row with a label like `Sum`, if it holds the sum or mean of the rows above it, or is off their scale of 0 to 1. A file with only numbers
   like `1,200` is refused, since its decimal mark is unclear.
+
+| The rows have | Pass |
+|---|---|
+| Several values in a `model`, `agent` or `provider` column | `--where model=A`, `--group-by model`, or `--one-model` |
+| A column such as `domain` or `variant` that sorts the rows of one id into suites or arms | `--group-by domain`, `--where variant=A`, or `--repeats rollouts` to pool them as one |
+| Checkpoints of a training run, in a column such as `step` or `global_step`, or in paths such as `checkpoint-500` | `--where step=500`, `--group-by step`, one checkpoint's files, or `--one-model` |
+| Two scores for one rollout, extra rows for only some tasks, or passes or files with clearly other scores | `--repeats last` if later rows replace earlier ones, or `--repeats rollouts` to count all |
+| No `rollout` column, and other scores from a second `attempt`, or from a second worker on one `shard` | The same. `last` keeps all rows of the last attempt |
+| Two columns for one role, such as `task_id` and `sample_id`, or a `problem_id` with several `sample_id` | `--shard-by task_id`, or `--metric score` |
+| No task's id, but a column such as `question` that repeats; or one id in every row | `--column task=NAME`, or `--column task=` if each row is a task |
+| Reports of several tasks under one `shard` | `--shard-by task_id` |
+| A blank group below a named one for the same task, and no `rollout` column | `--repeats rollouts` for a merged cell, or `--repeats apart` if the row has no group |
+| With `--split-by`, values that look alike and have unequal numbers of rows | Correct the spelling |
+| One task in two groups that differ only in case, a full stop or letters' width | `--repeats apart`, or correct the spelling |
+| Tasks that were tried until they passed, with no `attempt` column | `--where trial=0` for the first tries, or `--column rollout= --repeats last` for the last |
+| A harness's second run of only some tasks, such as those that failed | `--where run=NAME`, or `--repeats rollouts` to count all |
+| Ids that start again in each file, and end differently | `--repeats apart`, if each file has other tasks |
+
+| Harness | Give | A task is | The metric | Notes |
+|---|---|---|---|---|
+| Harbor | A job's folder, its `result.json`, or trials' folders | `task_name` | Each reward | Trials that have not ended are missing. Several datasets are groups, each with its own rewards, and several jobs are runs. If one model ran with several providers or `kwargs`, each is a model, such as `m effort=high`. `result.json` alone is refused if it has cut tasks' names to the same 32 characters. |
+| tau2-bench | Results files, or a run's folder | `task_id` in its domain | `reward`, which gives pass^1 | Infrastructure errors and absent trials are missing. Simulations that the run discarded are left out. Several domains are groups. |
+| SWE-bench | A run's report, its instances' reports, or Pro's `eval_results.json` | An instance | `resolved` | An instance with no prediction is missing, and a note has the leaderboard's figure. Give `--shards` with the leaderboard's `results.json`, or with instances' reports alone, merged or not, since an empty or broken patch has no report. Two lists from the leaderboard pair by the instances that either resolved. |
+| NeMo Gym | The rollouts, or their folder with its failures and inputs | `_ng_task_index` | `reward` | Failed, masked and absent rollouts are missing. Files with one stem, as `a.jsonl` and `a_failures.jsonl`, are one run. Several agents are groups. A table of the rows that has kept `mask_sample` is read alike. |
+| promptfoo | Its JSON or JSON Lines output | A test, with its `--repeat`s as rollouts | `score`, and `success` for the pass rate | Choose among prompts and providers with `--where promptIdx=0` or `--group-by provider`. |
+
+The easy way is to let `pool --print-spec` write the job's spec, as in the first example. That job gives the same figures as `pool`. Its spec names the
+shards, stores the plan and each shard's size in `params`, and has a `min_coverage` that the files meet. `report` then needs no options, and refuses another lm-eval filter than the plan's.
+For a shard that several workers ran, the job learns who ran each rollout, so it compares those workers as `pool` does.
+Such a shard goes as single rollouts if the job has that `rollouts_per_shard` and `shard_names`.
+
+## Shard functions
+
+A saved rollout runs again only as a replay, to reach the later ones, and a replayed score never counts. If a list fills a shard that has
+some saved scores, a random sample of it is taken, since a list may be in the order of finishing. If a generator lags in a job's last wave,
+another worker replays its shard, and takes over the rollouts that it has not begun. A job may have workers of every form.
+
+## Time left
+
+A running job's page, `clippool status` and `clippool peek` give the time until its last shard. For a job with a goal, they also give the time until its next look.
+For a job on workers, that is the work that goes before its last rollout, over the slots that its limits and its team's share allow, and then the wait for its stragglers.
+For any other job, it goes by each group's pace over its latest reports. Neither foresees jobs or workers that are yet to come.
+
+The time is unknown, and `outlook_text` says why, if the job has no worker, is held, or has nothing left that could close it before its deadline. It is also unknown while few rollouts have ended,
+and when stragglers could well double it. So a job with a heavy tail often gets no time, unless it has a `rollout_timeout_s` or may give up overdue draws. A time that it does get can still be far too short.
+A job also gets none while its groups wait for different workers, or its time depends on when workers load its `affinity`.
