@@ -300,7 +300,7 @@ job with more groups.
 6. **Lost draws.** Each job's scores are corrected for its preempted draws, and its unknown draws may have scored anything
    in its `missing_range`.
 
-| `p` | From Fisher's exact test if the task's scores are passes in both jobs, and else the larger of Welch's and Student's. If the jobs' numbers of rollouts differ, an exact permutation test takes the place of Student's. Where that lacks the single scores, or has too many deals to count, `p` is no less than Fisher's would be for passes that show as clear a loss. Unscored rollouts and lost draws are given the scores that speak most against a loss. |
+The `p` of `regressed` comes from Fisher's exact test if the task's scores are passes in both jobs, and else the larger of Welch's and Student's. If the jobs' numbers of rollouts differ, an exact permutation test takes the place of Student's. Where that lacks the single scores, or has too many deals to count, `p` is no less than Fisher's would be for passes that show as clear a loss. Unscored rollouts and lost draws are given the scores that speak most against a loss.
 
 1. Each pair of jobs is compared, overall and in each group. Whatever its interval has beyond Student's margin is the allowance for doubts,
    such as missing shards. The difference is moved toward 0 by that allowance, and the rest faces a paired *t* test.
