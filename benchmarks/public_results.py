@@ -2,8 +2,18 @@
 
     python benchmarks/public_results.py FOLDER [--misses]
 
-`docs/internals/public-results.md` says which files the folder may hold, and where they come from. Each
-model's results go through the command as a file of rollouts, of reports, and of reports from named workers.
+Each model's results go through the command as a file of rollouts, of reports, and of reports from named
+workers. `docs/internals/calibration.md` has the figures.
+
+The data belongs to those who published it on GitHub, and is not in this repository. The folder may hold:
+
+- From `LiveCodeBench/livecodebench.github.io`: `src/mocks/performances_generation.json` at 83b6481, and
+  `performances_repair.json`, `performances_execution.json` and `performances_testgen.json` at f186ab5.
+- From `SWE-bench/swe-bench.github.io`: `data/leaderboards.json` at f1176b6.
+- CRUXEval's results, from `all-the-noises/eval-arena`: `cruxeval_input.jsonl` and `cruxeval_output.jsonl`
+  at e8259cb.
+- From `tatsu-lab/alpaca_eval`: `results/*/weighted_alpaca_eval_gpt4_turbo/annotations.json` at cd543a1.
+  The figures are of those under 4 MiB.
 """
 
 import contextlib

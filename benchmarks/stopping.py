@@ -4,7 +4,7 @@
 
 A job has 2,000 shards of 20 rollouts, on 600 workers. `Rule.advise` says what to deal, and `pool_to_goal`
 gives the result. A failure takes three times as long as a pass. Every shard that was started is paid for in
-full. `--public` adds pairs of real models, from the files that `docs/internals/public-results.md` lists.
+full. `--public` adds pairs of real models, from the files that `public_results.py` lists.
 """
 
 import argparse

@@ -6,7 +6,7 @@
 | Option | Why it lost, or what it costs |
 |---|---|
 | Denser sentences | Earlier cuts did that, and left sentences that only their writer could read |
-| Merge pages | It saves only their introductions, and breaks links from the guides, the changelog and the source |
+| Merge most pages | It saves only their introductions, and breaks links from the guides, the changelog and the source |
 | Delete the exceptions | Some are limits that a user can meet, and some are the only record of a reason |
 | **Keep each interface whole, and give each method's idea and formulas** | Chosen. A method's finer rules are now in its module, or in the entries below |
 

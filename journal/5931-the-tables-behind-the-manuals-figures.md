@@ -221,6 +221,14 @@ Rollouts take 3 s on average. Two workers are 20 times slow, a wave takes one of
 Latency has no limit here, and shard functions (`generator` and `list`) are held only to the limit on coverage. With `--failures-crash`, crashes depend on the
 outcome and no estimate can be unbiased, so bias and width have no limit. `--broken 0.05` adds workers that quietly make half of their scores 0.
 
+These are single runs of `--seed 11`, on five cores of a virtual AMD EPYC. Bias is in standard errors, and width and time are over the ideal.
+
+| Function | Largest bias | Least coverage | Largest width | Time of the mean job | Extra rollouts |
+|---|---|---|---|---|---|
+| `rollout`, in each world | 0.10 | 94.5% | 1.07 | 1.13 to 1.15 | 0.5% |
+| `generator`, with slow passes | 0.04 | 99% | 1.04 | 2.1 | 24% |
+| `list`, with slow passes | 0.03 | 97.5% | 1.38 | 2.2 | 25% |
+
 Both run `tenfold` with a map phase of 10 s at any rate. `capacity` steps the rate up or down by half, and then
 narrows the gap to `--within`. A rate holds if, for `--hold-s` (300; shorter holds flatter it), p99 is under 1 s, the run is valid,
 and the largest reducer's memory in the last quarter is within 10% and 20 MB of that in the second.
