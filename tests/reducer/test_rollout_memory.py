@@ -183,19 +183,24 @@ async def keep_sending(team, places, gap_s=0):
     return refused
 
 
+async def cells_of_a_bulky_job(world):
+    sample = await Team(world, "job9").submit(shards=20, close="hold")
+    await sample.save(
+        [ReportedRollout("job9", *at, 1, uri=f"job9{at[0]:02}{at[1]}" * 200) for at in pairs(range(20))]
+    )
+    await asyncio.sleep(3)
+    cells = sample.replicas()[0].charged_cells
+    await sample.call("cancel")
+    return cells
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("gaps_s", "share"), [((1, 1), 0.8), ((2, 1), 0.8), ((1, 2), 0.7), ((1,) * 4, 0.5), ((4, 3, 2, 1), 0.6)]
 )
 def test_jobs_that_each_need_most_of_the_memory_finish_in_turn_with_all_their_uris(gaps_s, share):
     async def story(world):
-        sample = await Team(world, "job9").submit(shards=20, close="hold")
-        await sample.save(
-            [ReportedRollout("job9", *at, 1, uri=f"job9{at[0]:02}{at[1]}" * 200) for at in pairs(range(20))]
-        )
-        await asyncio.sleep(3)
-        cells = sample.replicas()[0].charged_cells
-        await sample.call("cancel")
+        cells = await cells_of_a_bulky_job(world)
         teams = [
             await Team(world, f"job{at}").submit(shards=20, deadline_s=9000) for at in range(len(gaps_s))
         ]
@@ -206,6 +211,32 @@ def test_jobs_that_each_need_most_of_the_memory_finish_in_turn_with_all_their_ur
         assert not any(await asyncio.gather(*sending))
 
     run(story)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("share", [0.85, 1.15, 1.5, 5])
+def test_a_job_beside_an_older_held_one_finishes_and_loses_uris_only_if_they_can_never_fit(share):
+    async def story(world):
+        cells = await cells_of_a_bulky_job(world)
+        held = await Team(world, "held").submit(shards=1, close="hold", deadline_s=9000)
+        await held.send([(0, 0)])
+        team = await Team(world, "job0").submit(shards=20, deadline_s=9000)
+        limit(world, cells / share / memory.HARD_LIMIT)
+        assert bool(await keep_sending(team, pairs(range(20)), 0.25)) == (share > 1)
+
+    run(story)
+
+
+@scenario
+@pytest.mark.slow
+async def test_a_younger_job_is_not_judged_by_its_first_few_uris(world):
+    older = await Team(world, "older").submit(close="hold")
+    younger = await Team(world, "younger").submit(shards=30)
+    for team, places in (older, pairs()), (younger, pairs()[:2]):
+        assert not any([await send_bulky(team, place) for place in places])
+    await asyncio.sleep(3)
+    limit(world, 0.9 * world.processes["n0/0"].reducer.state.open_cells / memory.HARD_LIMIT)
+    assert [await send_bulky(younger, (9, 0)) for _ in range(2)] == [["unavailable"]] * 2
 
 
 @scenario

@@ -62,3 +62,26 @@ def test_a_new_leader_takes_over_scores_whose_uris_only_one_replica_had_room_for
 
     lengthen_uris(monkeypatch, 2000)
     assert run_schedule(1, kind=WithOneRoomyReplica)["results checked"]
+
+
+def test_a_job_whose_uris_can_never_fit_does_not_wait_for_an_older_job(monkeypatch):
+    closed = []
+
+    class BehindAHeldJob(History):
+        async def unfold(self):
+            await self.begin(2, 0.2, shards=1, rollouts_per_shard=1, close="hold")
+            await asyncio.sleep(2)
+            for process in self._world.processes.values():
+                process.reducer.state.most_cells, process.reducer.state.oldest_job_share = 500, 0
+            bulky = await self._teams.submit({"shards": 8, "rollouts_per_shard": 8}, 0.2)
+            await asyncio.sleep(60)
+            closed.append(bool(bulky.closed))
+            await self._teams.cancel(self.story)
+            await self.until(lambda: bulky.closed)
+
+        def expect(self, found):
+            pass
+
+    lengthen_uris(monkeypatch, 2000)
+    run_schedule(1, kind=BehindAHeldJob)
+    assert closed == [True]

@@ -7,9 +7,9 @@ half way. See journal/2631 and journal/2890.
 A large job may need more than that. So, as in the banker's algorithm, jobs that could finish only after it
 wait earlier, once they would take the memory that it needs.
 
-If the oldest job would not fit even alone, or beside jobs that wait for it, waiting cannot help. Its replicas
-then say `NO_ROOM`, and a reducer that fails to save rows for that reason refuses their next try, before any
-replica has it. The job can then finish with rows that bring nothing more. A leader sends its job's
+If a job would not fit even alone, or the oldest beside jobs that wait for it, waiting cannot help. Its
+replicas then say `NO_ROOM`, and a reducer that fails to save rows for that reason refuses their next try,
+before any replica has it. The job can then finish with rows that bring nothing more. A leader sends its job's
 rows without their text from then on.
 """
 
@@ -93,11 +93,13 @@ def _enlarged_by(state: State, frame: Append) -> list[JobReplica]:
     return [job for job in map(state.jobs.get, sorted(keys)) if job and job.entry]
 
 
+def _unforeseen_cells(job: JobReplica) -> int:
+    return job.charged_cells - cells_in_use(job.spec, job.table.charged_cells)
+
+
 def _cells_to_come(job: JobReplica) -> float:
     """What its other rows will take, if they are like those so far."""
-    per_row = (job.charged_cells - cells_in_use(job.spec, job.table.charged_cells)) / max(
-        job.weighed_count, 1
-    )
+    per_row = _unforeseen_cells(job) / max(job.weighed_count, 1)
     rows = Layout.of(job.spec).rollouts if job.table.has_singles else job.spec.shards
     return max(per_row, 0) * max(rows - job.weighed_count, 0)
 
@@ -140,6 +142,12 @@ def _is_stuck(oldest: JobReplica, begun: list[JobReplica], hard_limit: float, no
     return max(alone, sum(job.charged_cells for job in waiting)) >= hard_limit
 
 
+def _can_never_fit(job: JobReplica, hard_limit: float) -> bool:
+    """Of a younger job. The guess at what is to come counts by how much of the memory it rests on."""
+    seen = _unforeseen_cells(job) / hard_limit
+    return seen >= MARGIN and job.charged_cells + min(2 * seen, 1) * _needed_cells(job) >= hard_limit
+
+
 def why_shut(state: State, jobs: list[JobReplica], now: float) -> dict[JobReplica, str]:
     free = (hard_limit := HARD_LIMIT * state.most_cells) - state.open_cells
     may_yield = (job for job in jobs if _needed_cells(job) > free - MARGIN * hard_limit)
@@ -158,8 +166,12 @@ def why_shut(state: State, jobs: list[JobReplica], now: float) -> dict[JobReplic
     oldest = begun[0] if begun else None
     if oldest and oldest.charged_cells < state.oldest_job_share * state.most_cells:
         growing.add(oldest)
+
+    def is_hopeless(job: JobReplica) -> bool:
+        return _is_stuck(job, begun, hard_limit, now) if job is oldest else _can_never_fit(job, hard_limit)
+
     return {
-        job: NO_ROOM if job is oldest and _is_stuck(job, begun, hard_limit, now) else NO_MEMORY
+        job: NO_ROOM if is_hopeless(job) else NO_MEMORY
         for job in jobs
         if job not in growing and not (state.is_in_kept_share if job in yielding else state.may_grow)(job)
     }
