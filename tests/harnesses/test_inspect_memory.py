@@ -1,7 +1,9 @@
 """An Inspect worker lets go of each checkpoint before it loads the next."""
 
 import asyncio
+import gc
 import os
+import weakref
 from pathlib import Path
 
 import pytest
@@ -11,17 +13,23 @@ from inspect_ai.model import modelapi
 from inspect_ai.model._providers.mockllm import MockLLM
 from inspect_ai.scorer import includes
 
-from clippool.inspect import RolloutFunction, ShardFunction
+import clippool
+from clippool.inspect import RolloutFunction, ShardFunction, models
+from clippool.model.preparing import loader_of
+from tests.harnesses.test_inspect_options import once_ready
 from tests.worker.crew import REPOSITORY
 from tests.worker.parts.rig import rig_of
 
 pytestmark = pytest.mark.integration
+
+loaded = weakref.WeakSet()
 
 
 @modelapi("checkpoint")
 class Checkpoint(MockLLM):
     def __init__(self, model_name, *arguments, **keywords):
         super().__init__(model_name, *arguments, **keywords)
+        loaded.add(self)
         with open("loads", "a") as loads:
             print(os.getpid(), model_name, file=loads)
 
@@ -63,3 +71,28 @@ def test_each_model_has_a_process_of_its_own_and_nothing_is_handed_back(function
     asyncio.run(scenario())
     loads = [line.split() for line in dict.fromkeys(Path("loads").read_text().splitlines())]
     assert [model for _, model in loads] == ["1", "2"] and loads[0][0] != loads[1][0]
+
+
+@pytest.mark.parametrize("form", [RolloutFunction, ShardFunction])
+def test_a_model_with_no_affinity_goes_once_it_is_unused_and_another_is_loaded(form, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(models, "UNUSED_S", 0)
+    monkeypatch.setattr(models, "WANTED_AGAIN_S", 3600)
+    function, prefix = form(quiz), f"{form.__name__}-"
+
+    def kept_after(*names):
+        for name in names:
+            params = function.spec(model := f"checkpoint/{prefix}{name}")["params"]
+            if name == "affinity":
+                loader_of(function).load(model, params)
+            if form is RolloutFunction:
+                assert asyncio.run(once_ready(function, model)) == {"includes": 1}
+            else:
+                if not function.is_ready(params):
+                    function.prepare(params)
+                assert function(clippool.Shard("job", 0, 0, params, (0,))) == [1]
+        gc.collect()
+        return {one.model_name.removeprefix(prefix) for one in loaded if one.model_name.startswith(prefix)}
+
+    assert kept_after("affinity", "1", "2", "3") == {"affinity", "3"}
+    assert kept_after("1", "4", "5") == {"affinity", "1", "5"}, "one that was wanted again stays longer"

@@ -1,12 +1,13 @@
 """Inspect tasks as functions for `clippool worker`."""
 
 import asyncio
+import gc
 import json
 import re
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, nullcontext, suppress
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, ClassVar, Self
 
 from inspect_ai import Task
@@ -22,12 +23,13 @@ from clippool.inspect.epochs import Epoch, Run, first_error, raise_for
 from clippool.inspect.evaluating import Stamp, evaluate
 from clippool.inspect.feeding import Feeder
 from clippool.inspect.making import ANY_MODEL, Maker, MakeTask
+from clippool.inspect.models import Models
 from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.inspect.turns import Turns, one_of
 from clippool.model.errors import Invalid, NotReady
 from clippool.model.placing import as_affinity
-from clippool.model.preparing import PREPARING_RETRY_S, Patience, Preparing, setting_up, with_loader
+from clippool.model.preparing import PREPARING_RETRY_S, Loader, Patience, Preparing, setting_up, with_loader
 from clippool.model.scores import Score
 from clippool.model.shard import Rollout, Shard, rollout
 from clippool.model.stages import UNHEARD, Stages, TellsStages, of_caller
@@ -69,6 +71,7 @@ class _Suite(Preparing):
         self._of_making = self.options.copy()
         self.options.pop("task_args", None)
         self._tasks: dict[str, tuple[Maker, Plan]] = {}  # `cached_property` would wait for a load that hangs
+        self._models = Models()
 
     @property
     def tasks(self) -> dict[str, tuple[Maker, Plan]]:
@@ -95,8 +98,31 @@ class _Suite(Preparing):
         return True
 
     def prepare(self, params: dict[str, Any]) -> None:
+        self._make_room_for(params)
+        self._load(params)
+
+    @cached_property
+    def loader(self) -> Loader:
+        return Loader(self._load_affinity, is_by_job=True)
+
+    def _load_affinity(self, _: str, params: dict[str, Any]) -> None:
+        self._models.affinities.add(_model_key(params))
+        self._load(params)
+
+    def _load(self, params: dict[str, Any]) -> None:
         self.plan_of(params)
         self.task_of(params)
+
+    def _make_room_for(self, params: dict[str, Any]) -> None:
+        """Call it only on the thread that runs the rollouts."""
+        for key in (unused := self._models.make_room_for(_model_key(params))):
+            self._forget(key)
+        if unused:
+            gc.collect()
+
+    def _forget(self, key: str) -> None:
+        for maker, _ in self._tasks.values():
+            maker.forget(key)
 
     def _named(self, name: str | None) -> tuple[Maker, Plan]:
         if name is None and len(self.tasks) == 1:
@@ -168,7 +194,8 @@ class _Suite(Preparing):
         config = _config_of(options)
         base_url, arguments = options.get("model_base_url"), options.get("model_args") or {}
         model = get_model(params["model"], config=config, base_url=base_url, **arguments)
-        task = plan.with_only(maker.task_for(model, key := _model_key(params)), ids)
+        self._models.note_load(key := _model_key(params), model)
+        task = plan.with_only(maker.task_for(model, key), ids)
         samples = [maker.as_made_for(key, sample) for sample in task.dataset]
         task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
         task.model, task.config = model, task.config.merge(config)
@@ -198,7 +225,6 @@ class _Rollouts(_Suite):
         self._errors: dict[str, Exception] = {}  # of preparing, by job, until a rollout has raised it
         self._turns: dict[object, Turns] = {}
         self._places: dict[object, asyncio.Semaphore] = {}
-        self._running = 0
 
     def spec(self, model: str, **keywords: Any) -> dict[str, Any]:
         _check_runs_singly(*self._named(keywords.get("task")))
@@ -206,7 +232,7 @@ class _Rollouts(_Suite):
 
     @property
     def _is_busy(self) -> bool:
-        return bool(self._running or self._feeder.is_busy or self._preparing)
+        return bool(self._models.are_in_use or self._feeder.is_busy or self._preparing)
 
     @rollout
     async def run(self, one: Rollout, stages: Stages = UNHEARD) -> Scores:
@@ -223,13 +249,17 @@ class _Rollouts(_Suite):
             self._wait_for_load(one)
             if not self._preparing:
                 self._patience.note_start(one.job, time.monotonic())
+                self._make_room_for(one.params)
                 self._preparing = asyncio.create_task(self._prepare_for(one))
             raise NotReady(PREPARING_RETRY_S)
-        self._running += 1
-        try:
+        with self._models.using(_model_key(one.params)):
             return await self._run(one, stages)
-        finally:
-            self._running -= 1
+
+    def _forget(self, key: str) -> None:
+        super()._forget(key)
+        for task in None, *self._tasks:
+            self._turns.pop((task, key), None)
+            self._places.pop((task, key), None)
 
     def _wait_for_load(self, one: Rollout) -> None:
         if self._preparing and self._patience.has_run_out(one.job, time.monotonic()):
@@ -238,7 +268,7 @@ class _Rollouts(_Suite):
 
     async def _prepare_for(self, one: Rollout) -> None:
         try:
-            await asyncio.to_thread(self.prepare, one.params)
+            await asyncio.to_thread(self._load, one.params)
         except Exception as error:
             self._errors[one.job] = error
         self._patience.note_end()
@@ -359,8 +389,9 @@ class ShardFunction(_Suite, TellsStages):
                 _note_if_timed_out(plan, [*ended.values()], len(plan.runs_of(shard.index, 0)), stages)
 
         stamp = {"job": shard.job, "shard": shard.index, "attempt": shard.attempt}
-        task = self.task_of(shard.params, plan.members[shard.index])
-        log = evaluate(task, self.options, stamp, admit, note_end, stages)
+        with self._models.using(_model_key(shard.params)):
+            task = self.task_of(shard.params, plan.members[shard.index])
+            log = evaluate(task, self.options, stamp, admit, note_end, stages)
         stages.note_start()  # for an error to be the rollout's own
         scores = []
         for index in range(plan.size(shard.index)):

@@ -64,6 +64,9 @@ class Maker:
             self._by_model[key] = task, own
         return self._by_model[key][0]
 
+    def forget(self, key: str) -> None:
+        self._by_model.pop(key, None)
+
     def as_made_for(self, key: str, sample: Sample) -> Sample:
         """A sample may go with its task's other parts, as by the path of a temporary folder."""
         return self._by_model[key][1].get(sample.id, sample)
