@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from clippool.model.errors import Invalid
 from clippool.wire.fleet import Do
+from clippool.worker.child.shard_run import form_of
 from tests.worker.crew import REPOSITORY
 from tests.worker.parts.rig import rig_of
 
@@ -114,3 +115,20 @@ async def test_a_load_that_fails_tells_its_job_that_no_rollout_began():
     async with rig_of("from tests.worker.hanging import run", 1) as rig:
         row = await once_loaded(rig, "raises", "job")
         assert row.outcome == "DENIED ERROR" and "no such model" in row.trace
+
+
+@pytest.mark.parametrize(
+    ("body", "form"),
+    [
+        ("seeds = shard.rollout_seeds; yield from batch(len(seeds))", "list"),
+        ("seeds = shard.rollout_seeds; yield from batch(20)", "list"),
+        ("seeds = shard.rollout_seeds; print(len(seeds)); yield from map(play, seeds)", "generator"),
+        ("seeds = shard.rollout_seeds\n yield from each(shard, seeds)", "generator"),
+        ("seeds = shard.rollout_seeds; yield from (play(seeds[at]) for at in range(9))", "generator"),
+        ("rollout_seeds = shard.rollout_seeds; yield from map(play, rollout_seeds)", "generator"),
+        ("yield from map(play, seeds := shard.rollout_seeds)", "generator"),
+    ],
+)
+def test_a_generator_is_taken_for_a_list_if_its_code_cannot_read_a_seed(body, form):
+    exec(f"def run(shard):\n {body}", made := {})
+    assert form_of(made["run"]) == form

@@ -280,6 +280,7 @@ async def test_a_generator_that_has_read_no_seed_has_an_age_until_it_is_known_to
         "return (os._exit(1) for _ in range(3))",
         "return map(os._exit, [1] * 3)",
         "yield from [os._exit(1) for _ in range(len(shard.rollout_seeds))]",
+        "seeds = shard.rollout_seeds; yield from [os._exit(1) for _ in range(len(seeds))]",
     ],
 )
 async def test_a_generator_that_reads_no_seeds_loses_its_whole_shard_in_its_first_call(body):

@@ -51,12 +51,24 @@ def form_of(function: Any) -> Form:
 
 @lru_cache(256)
 def _names_seeds(code: CodeType | None) -> bool:
-    """Apart from their `len`. Any other may run all its rollouts before its first `yield`, as a list does."""
+    """Apart from keeping them and taking their `len`. Any other may run all its rollouts before it yields."""
     if not code:
         return False
-    words = ["", "", *(one.argval for one in dis.get_instructions(code))]
-    is_named = any(word == "rollout_seeds" and words[at] != "len" for at, word in enumerate(words[2:]))
-    return is_named or any(_names_seeds(one) for one in code.co_consts if isinstance(one, CodeType))
+    steps = list(dis.get_instructions(code))
+
+    def may_read(name: str, is_attribute: bool) -> bool:
+        for at, step in enumerate(steps):
+            is_named = name in (step.argval if type(step.argval) is tuple else [step.argval])
+            if not is_named or step.opname == "STORE_FAST" or steps[at - 1 - is_attribute].argval == "len":
+                continue
+            kept = steps[at + 1] if is_attribute else None
+            if not (kept and kept.opname == "STORE_FAST") or may_read(kept.argval, False):
+                return True
+        return False
+
+    return may_read("rollout_seeds", True) or any(
+        _names_seeds(one) for one in code.co_consts if isinstance(one, CodeType)
+    )
 
 
 class ShardRun(Run):
