@@ -266,7 +266,9 @@ def test_every_lost_draw_of_a_shard_that_ran_all_at_once_outlasts_its_leader(mov
     world.after(4.9, world.kill, 0)
     world.after(moves_at, world.new_leader)
     world.finish()
-    assert losses_of(job) == {"crashed": 1, "preempted": 39} and len(having_run(job)) == 40
+    blamed = 20 if form == "list" else 1
+    assert losses_of(job) == result_of(job).redrawn == {"crashed": blamed, "preempted": 40 - blamed}
+    assert len(having_run(job)) == 40
 
 
 @pytest.mark.parametrize("age_s", [5, 0.3, 0.02, 0.005, -0.1])

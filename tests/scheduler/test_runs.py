@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from clippool.scheduler import runs
-from tests.scheduler.agents import FORMS, LATER, Agents, except_first
+from tests.scheduler.agents import FORMS, LATER, Agents, except_first, losses_of
 from tests.scheduler.scripts import result_of
 from tests.scheduler.test_first_draws import fleet, steady
 
@@ -204,3 +204,13 @@ def test_a_lost_list_loses_no_rollout_that_it_only_replayed():
     world.kill(1)
     world.finish()
     assert {row.rollout for row in job.lost} == {2, 3}
+
+
+@pytest.mark.parametrize("rerun_by", FORMS)
+def test_a_list_that_dies_alone_has_crashed_in_all_of_its_rollouts(rerun_by):
+    world = fleet([1], "list", steady(10))
+    job = world.submit(1, 3)
+    world.after(5, world.kill, 0)
+    world.after(6, world.join, 1, rerun_by)
+    world.finish()
+    assert result_of(job).redrawn == losses_of(job) == {"crashed": 3}

@@ -13,6 +13,7 @@ from clippool.model.causes import SUSPICIONS, Cause
 from clippool.scheduler import ending
 from clippool.scheduler.columns import Array, are_first, totals, where
 from clippool.scheduler.interface import GATE_SHIFT
+from clippool.scheduler.runs import shard_keys
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import CLAIMED, LISTED, NO_SESSION, OPEN
 from clippool.scheduler.waves import RECENT_S, Death, Proven, Zones, in_waves
@@ -207,4 +208,9 @@ def _are_blamed(state: State, rows: Array, fate: Array) -> Array:
     is_blamed = np.zeros(len(rows), bool)
     is_blamed[order] = are_first(keys[order])
     is_blamed &= fate != PREEMPTED
+    if state.has_shard_workers:  # a list is one draw, though it has a row for each rollout
+        at = where(state.workers.runs_shards[worker := draws.worker[rows]] & (ages_s > 0))
+        calls = np.stack([worker, shard_keys(state, draws.job[rows], draws.rollout[rows])], axis=1)[at]
+        call = np.unique(calls, axis=0, return_inverse=True)[1].ravel()
+        is_blamed[at] = np.isin(call, call[is_blamed[at]])
     return is_blamed
