@@ -25,6 +25,10 @@ OTHER_MODELS = {
     "EPOCHS": "epochs.pml",
     "SESSIONS_OF_A_WORKER": "sessions.pml",
     "RUNS": "runs.pml",
+    "READS": "reads.pml",
+    "BUDGET": "leaders.pml",
+    "VERSIONS": "leaders.pml",
+    "LISTS": "leaders.pml",
 }
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
@@ -82,6 +86,10 @@ SMALL = {
     "three leaders, copies": f"{THREE_LEADERS} COPIES",
     "a worker's sessions": SESSIONS,
     "a generator's run": "RUNS",
+    "read an open job": "READS",
+    "a budget, copies": "BUDGET COPIES",
+    "two versions of the code": "VERSIONS",
+    "a list with too few seats, copies": "LISTS COPIES",
     "lost result, empty disk": "LOST",
     "lost result, old copy": "LOST OLD_COPY",
     "found disk": "FOUND",
@@ -152,6 +160,8 @@ LARGE = {
     "fence, move": f"{FENCE} {MOVE} RESTARTS=1 FENCED_FIRST",
     "two leaders, copies, empty disk": "EPOCHS COPIES WIPE",
     "three leaders, copies, empty disk": f"{THREE_LEADERS} COPIES WIPE",
+    "read an open job of two rows": "READS TWO_ROWS",
+    "two versions of the code, copies": "VERSIONS COPIES",
     "ledger, a member returns": "LEDGER",
     "ledger, two machines": "LEDGER ENTRIES=2 STOPS=3 MACHINES",
     "ledger, the fenced disk is bad": "LEDGER BAD=2",
@@ -283,6 +293,23 @@ BUGS = {
     "RECEIPT_BEFORE_GRANT": ("RUNS", "call_outlasts_its_wait"),
     "GENERATOR_DOES_NOT_WAIT": ("RUNS", "nothing_begins_unsaved"),
     "CALL_OUTLIVES_ITS_SEATS": ("RUNS", "slot_is_freed"),
+    "LOSS_TAKES_NEW_GENERATION": ("EPOCHS REDO NUMBERS=1", "redone_worker_keeps_no_age"),
+    "READ_SHOWS_THE_MERGE": ("READS", "shown_row_is_in_result"),
+    "ONE_REPLICA_CONFIRMS": ("READS", "shown_row_is_in_result"),
+    "CHANGED_REPLICA_ANSWERS": ("READS", "shown_row_is_in_result"),
+    "READ_ACROSS_EPOCHS": ("READS", "shown_row_is_in_result"),
+    "BARE_ROW_WINS_A_TIE": ("READS", "shown_row_is_in_result"),
+    "READ_SHOWS_WHAT_BOTH_HAVE": ("READS", "read_has_saved_rows"),
+    "NO_ROOM_IS_A_VOTE": ("READS", "read_has_saved_rows"),
+    "READINGS_NOT_WRITTEN_BACK": ("BUDGET", "counted_score_is_paid"),
+    "SCORE_BEFORE_READING": ("BUDGET", "counted_score_is_paid"),
+    "NEW_LEADER_SPENDS_AFRESH": ("BUDGET", "budget_stops_no_draw"),
+    "STOP_OVERTAKES_ROWS": ("BUDGET", "budget_stops_no_draw"),
+    "STOP_WHILE_DRAWS_RUN": ("BUDGET", "budget_stops_no_draw"),
+    "ANY_GRANT_TIES": ("VERSIONS", "one_version_counts"),
+    "ONLY_SCORES_TIE": ("VERSIONS", "one_version_counts"),
+    "UNSEATED_GRANTED_LATER": ("LISTS", "unseated_rollout_is_listed"),
+    "UNSEATED_HAS_NO_AGE": ("LISTS", "unseated_rollout_is_listed"),
     "CLEAR_ONCE_SENT": ("DRAIN", "confirmed_close_has_held_reports"),
     "SHARES_AN_EARLIER_CHECK": ("DRAIN", "confirmed_close_has_held_reports"),
     "LEAVING_IS_NO_DOUBT": ("DRAIN", "confirmed_close_has_held_reports"),
@@ -317,6 +344,12 @@ BUGS = {
     "OLD_STARTS_KEPT": (LARGE["five members, two move"], "commits_last"),
     "RESUME_SPARES_WITNESSES": ("LEDGER", "commits_last"),
     "WITNESS_NEEDS_NO_PEER": ("LEDGER MACHINES", "commits_last"),
+}
+# Known issues: each instance breaks that property with no bug planted.
+KNOWN = {
+    "a score that turns up after its version has gone": ("VERSIONS SILENCE", "one_version_counts"),
+    "a lost list whose age is forgotten": ("LISTS FORGET", "unseated_rollout_is_listed"),
+    "a running list in a cancelled job": ("LISTS CANCEL", "unseated_rollout_is_listed"),
 }
 # Left out of the tests.
 SLOW_BUGS = (
@@ -379,11 +412,10 @@ def check(settings: str, memory_mb: int = 2000) -> Verdict:
 
 def main(names: list[str]) -> int:
     failures = 0
-    for name in names or [*SMALL, *BUGS]:
-        settings, expected = BUGS.get(name) or ((SMALL | LARGE)[name], None)
-        verdict = check(
-            f"{settings} BUG_{name}" if expected else settings, 6000 if name in (*LARGE, *SLOW_BUGS) else 2000
-        )
+    for name in names or [*SMALL, *BUGS, *KNOWN]:
+        settings, expected = (BUGS | KNOWN).get(name) or ((SMALL | LARGE)[name], None)
+        settings += f" BUG_{name}" * (name in BUGS)
+        verdict = check(settings, 6000 if name in (*LARGE, *SLOW_BUGS) else 2000)
         failures += verdict.broken != expected or not (expected or verdict.complete)
         outcome = (
             f"breaks {verdict.broken}" if verdict.broken else "holds" if verdict.complete else "out of memory"

@@ -50,7 +50,7 @@ byte sent, began, denied, acked; /* a bit for each draw */
 bit generation, is_wiped;
 bit is_delayed, predates_copy; /* of a write to replica 1, which echoes no answer from after that copy */
 hidden byte started_draw_is_listed, acknowledged_score_is_kept, ended_job_is_complete, ages_follow_scores;
-hidden byte believed_age_is_current;
+hidden byte believed_age_is_current, redone_worker_keeps_no_age;
 
 #define HAS(bits, at) ((bits) >> (at) & 1)
 #define SET(bits, at) bits = bits | 1 << (at)
@@ -113,7 +113,12 @@ inline write(i) {
         fi }
 }
 
-inline end_as(n, stage) { V(n) = ROW(stage, e, V(n) & 7); TOOK(n) = 0 }
+#ifdef BUG_LOSS_TAKES_NEW_GENERATION
+#define GRANT_OF(n, stage) (V(n) & 7 | (stage == LOST) * 4 * OWN_GENERATION)
+#else
+#define GRANT_OF(n, stage) (V(n) & 7)
+#endif
+inline end_as(n, stage) { V(n) = ROW(stage, e, GRANT_OF(n, stage)); TOOK(n) = 0 }
 
 #ifdef BUG_GRANT_SENT_UNSAVED
 #define MAY_SEND(n) true
@@ -186,6 +191,9 @@ inline copy(from, to) {
 #endif
 #define HAS_NEW_AGE(i, j) (HAS(remembers, i) || HAS(remembers, j))
 #define AGED_LATELY(i, j) (STAGE(R(i, j, 1)) != SCORED || HAS_NEW_AGE(i, j) || !(BELIEVES_OLD(i, j) || BELIEVES_OLD(j, i)))
+/* A reader takes the age from each void row, whenever that row was written. */
+#define IS_AGELESS(r) (STAGE(r) != LOST || HAS(read_in, GRANTER(r)) || IS_VOID(r, 1))
+#define AGES_ARE_VOID(i, j) (IS_AGELESS(R(i, j, 0)) && IS_AGELESS(R(i, j, 1)))
 #define EACH_SEAL(is) (is(0, 1) && is(0, 2) && is(1, 2))
 
 inline start(d) { d_step { HAS(sent, d) && !HAS(denied, d) -> SET(began, d) } }
@@ -228,6 +236,7 @@ end:
 #ifdef REDO
     :: d_step { !generation -> generation = 1; knows = 3 }
     :: d_step { generation -> knows = 7 }
+    :: d_step { !EACH_SEAL(AGES_ARE_VOID) -> assert(redone_worker_keeps_no_age) }
 #endif
     :: d_step { !EACH_SEAL(ALL_LISTED) -> assert(started_draw_is_listed) }
     :: d_step { !EACH_SEAL(ALL_KEPT) -> assert(acknowledged_score_is_kept) }

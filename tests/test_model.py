@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from proofs.check import BUGS, SLOW_BUGS, SMALL, check
+from proofs.check import BUGS, KNOWN, SLOW_BUGS, SMALL, check
 
 pytestmark = [
     pytest.mark.integration,
@@ -24,3 +24,9 @@ def test_the_model_keeps_every_promise(name):
 def test_a_bug_planted_in_the_model_is_found(bug):
     settings, broken = BUGS[bug]
     assert check(f"{settings} BUG_{bug}").broken == broken
+
+
+@pytest.mark.parametrize("name", KNOWN)
+def test_the_model_shows_a_known_issue(name):
+    settings, broken = KNOWN[name]
+    assert check(settings).broken == broken
