@@ -55,6 +55,28 @@ def test_grants_tie_a_job_through_a_takeover_before_any_score():
     assert {one.worker for one in world.starts} == {old}
 
 
+@pytest.mark.parametrize("has_scores", [False, True])
+def test_a_grant_that_an_earlier_leader_never_saved_ties_the_job_to_no_second_version(has_scores):
+    """It reached one replica, which the second leader did not read and the third does."""
+    world = World(steady(5), turn_s=0.05)
+    old, job = world.worker(code="old"), world.submit(20)
+    job.can_save = False
+    world.until(lambda: job.unsaved)
+    unsaved = job.unsaved[0][1]
+    old.die()
+    new, job.can_save = world.worker(2, code="new"), True
+    world.new_leader()
+    world.until(job.counted if has_scores else lambda: world.starts)
+    job.rows = {key: row._replace(epoch=2) for key, row in job.rows.items()}
+    found = {(row.rollout, row.draw): row._replace(epoch=1) for row in unsaved}
+    assert found.keys() - job.rows.keys()
+    job.rows = found | job.rows
+    world.worker(64, code="old")
+    world.new_leader()
+    world.finish()
+    assert {one.worker for one in world.starts} == {new}
+
+
 @pytest.mark.parametrize("takes_over", [False, True])
 def test_a_job_whose_version_has_gone_says_so_and_goes_on_once_it_is_allowed_to(takes_over):
     world, old, job = half_run(code="old")

@@ -127,7 +127,10 @@ class Claims:
         return joined(pages)
 
     async def _write_back(self, key: int, reading: Reading, reducers: list[str]) -> None:
-        for name, rollouts in zip(reducers, reading.unsure(), strict=True):
+        unsure = reading.unsure()
+        if reading.unsure_meters and not any(map(len, unsure)):
+            await self._save(key, reading, Draws())
+        for name, rollouts in zip(reducers, unsure, strict=True):
             while len(rollouts):
                 asked = GetDraws(self._maps.current.version, key, rollouts[:FETCHED_ROLLOUTS].tobytes())
                 if not isinstance(got := await self._peers.call(name, asked), GotDraws):

@@ -26,7 +26,10 @@ def load(state: State, job: int, loaded: Loaded) -> None:
     scored = _versions_in(loaded.draws, stage == Stage.SCORED.value) | loaded.inherited
     scored |= _versions_in(loaded.sample, np.ones(len(loaded.sample.array), bool))
     state.jobs.has_scores[job], state.jobs.allowed[job] = bool(scored), loaded.allowed
-    _tie(state, job, scored | _versions_in(loaded.draws, stage == Stage.GRANTED.value))
+    # An earlier leader's grant may never have been saved, so the next may have chosen another version.
+    are_open, epochs = stage == Stage.GRANTED.value, loaded.draws.array["epoch"]
+    own = scored or _versions_in(loaded.draws, are_open & (epochs == epochs.max(initial=0, where=are_open)))
+    _tie(state, job, own if own - loaded.allowed else own | _versions_in(loaded.draws, are_open))
 
 
 def _versions_in(draws: Draws, are_wanted: Array) -> frozenset[str]:

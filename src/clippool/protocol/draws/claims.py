@@ -1,6 +1,7 @@
 """What a leader makes of a quorum's answers to its `Claim` of one job. `proofs/epochs.pml` is the model.
 
-It may rely on a row only once a quorum has it. So it writes back each row that some of the answers lack.
+It may rely on a row only once a quorum has it. So it writes back each row that some of the answers lack,
+and likewise each reading of a meter.
 """
 
 from bisect import bisect_left, bisect_right
@@ -23,6 +24,7 @@ from clippool.model.draws import (
     packed_runners,
 )
 from clippool.model.lengths import LENGTH
+from clippool.model.note import Note
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.protocol.draws.backlog import Flags
@@ -75,6 +77,12 @@ class Reading:
         self._others = held[0].others if self._agree else merged(*(one.others for one in held))
         self._open = self._others.array.compress(self._others.array["stage"] == int(Stage.GRANTED))
         self._ahead = [set[int]() for _ in held]  # by answer: the runners of the scores that it lacks
+        self._note = add_up([one.note for one in held])
+        self.unsure_meters = {  # each write has their readings, so that no score is saved without its cost
+            meter: reading
+            for meter, reading in self._note.spent.items()
+            if any(one.note.spent.get(meter) != reading for one in held)
+        }
 
     def unsure(self) -> list[NDArray[np.uint32]]:
         """For each answer, the rollouts to fetch from its replica, since it has a row that another lacks."""
@@ -114,7 +122,9 @@ class Reading:
         ages = to_forget(self._open, scored(draws.array)["runner"])
         sizes, runners = (count, len(draws.text), len(ages), self.metrics), packed_runners(draws.runners)
         heads = np.array([(key, nonce, self._epoch, self.generation, *sizes, False)], HEAD).tobytes()
-        return Write(version, heads, draws.rows, draws.scores, draws.text, ages.tobytes(), runners)
+        write = Write(version, heads, draws.rows, draws.scores, draws.text, ages.tobytes(), runners)
+        write.notes = {key: [Note(spent=self.unsure_meters)]} if self.unsure_meters else {}
+        return write
 
     def loaded(self) -> Loaded:
         """Once the write-backs are saved."""
@@ -144,7 +154,7 @@ class Reading:
             frozenset(kept_out(self._redos)),
             inherited=frozenset(entry.versions),
             watched_s=0 if is_doubting else min(one.watched_s for one in self._held),
-            note=add_up([one.note for one in self._held]),
+            note=self._note,
             elapsed_s=max(one.age_s for one in self._held),
             lengths=np.frombuffer(fullest.lengths, LENGTH),
         )
