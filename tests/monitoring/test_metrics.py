@@ -92,7 +92,7 @@ def test_the_second_replica_counts_a_job_unless_the_first_had_only_stalled(
 
     reducer, registry = mock.Mock(), CollectorRegistry()
     reducer.name, reducer.replica.map.placement_of(1).reducers = "b", ("a", "b", "c")
-    reducer.peers.is_live = "a".__ne__
+    reducer.peers.is_live, reducer.state.burst = "a".__ne__, ()
     for name in "TALLY_DELAY_S", "STALL_S":
         monkeypatch.setattr(metrics, name, 0.001, raising=False)
     asyncio.run(close())

@@ -113,3 +113,13 @@ def test_wrong_arguments_give_what_numpy_gives(name):
                 assert outcome(native, given) == outcome(in_numpy, given)
             else:
                 outcome(native, given)
+
+
+@pytest.mark.parametrize("size", [1, 3, 20, 256, 257])
+def test_rows_of_passes_have_the_same_moments_as_in_numpy_also_among_other_rows(size):
+    rng, (in_numpy,) = np.random.default_rng(0), passes.row_moments.args
+    values = 1.0 * (rng.random((600, size)) < rng.random((600, 1)))
+    values[rng.integers(600, size=200), rng.integers(size, size=200)] = rng.choice(
+        [-0.0, -1, 0.25, 0.5, 1.5, 2, 4, np.nan], 200
+    )
+    assert bits(passes.row_moments(values.ravel(), size)) == bits(in_numpy(values.ravel(), size))

@@ -14,7 +14,7 @@ def floats(name: str, values: Any, none_is: float = np.nan, kinds: str = "biufO"
         array = np.asarray(values)
         if array.dtype.kind not in kinds:
             raise TypeError(f"got {array.dtype.name}")
-        if isinstance(values, np.ndarray) and np.any(mask := getattr(values, "mask", False)):
+        if isinstance(values, np.ndarray) and hasattr(values, "mask") and np.any(mask := values.mask):
             array = np.where(mask, np.nan, array.astype(object))
         if array.dtype.kind == "O":
             array = np.where(np.equal(array, np.array(None)), none_is, array)

@@ -35,7 +35,12 @@ def decode_extra(kind: type, value: Any) -> Any:
     raise NotImplementedError
 
 
+def _encode_no_shards(value: Any) -> Any:
+    return () if isinstance(value, ShardSet) else encode_extra(value)
+
+
 to_json = msgspec.json.Encoder(enc_hook=encode_extra).encode
+to_json_with_no_shards = msgspec.json.Encoder(enc_hook=_encode_no_shards).encode  # each set is left empty
 
 
 _RULES: dict[str, str] = {}  # by msgspec's words for them

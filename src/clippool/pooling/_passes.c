@@ -616,16 +616,36 @@ static double exact_sum(Call *call, const double *values, Py_ssize_t count, doub
     return found;
 }
 
+/* -1 unless each value is 0 or 1. */
+static Py_ssize_t count_passes(const double *values, Py_ssize_t count) {
+    uint64_t ones = 0, others = 0, bits;
+    EACH(at, count) {
+        memcpy(&bits, values + at, sizeof bits);
+        const uint64_t is_one = bits >> 52 & 1;
+        ones += is_one, others |= bits ^ (-is_one & 0x3FFULL << 52);
+    }
+    return others ? -1 : (Py_ssize_t)ones;
+}
+
 PASS(row_moments, "+dn") {
     const Py_ssize_t size = call->in[1].size, rows = size && call->length % size == 0 ? call->length / size : 0;
     double *columns[3], *own = rows ? scratch(call, size * sizeof *own) : NULL;
     EACH(at, 3) if (!own || !(columns[at] = made(call, rows, float64))) return NULL;
     unlock(call);
+    Py_ssize_t alike[MAX_RUN + 1] = {0}; /* by its count of ones: the last row that had only zeros and ones, from 1 */
     EACH(row, rows) {
+        const double *given = call->in[0].floats + row * size;
+        const Py_ssize_t ones = size <= MAX_RUN ? count_passes(given, size) : -1;
+        if (ones >= 0 && alike[ones]) { /* an exact sum is the same in any order */
+            EACH(at, 3) columns[at][row] = columns[at][alike[ones] - 1];
+            continue;
+        }
+        if (ones >= 0)
+            alike[ones] = row + 1;
         double low = INFINITY, high = -INFINITY, mean = 0, squares = 0;
         Py_ssize_t n = 0;
         EACH(at, size) {
-            const double value = own[n] = call->in[0].floats[row * size + at];
+            const double value = own[n] = given[at];
             n += value == value, low = value < low ? value : low, high = value > high ? value : high;
         }
         if (n) {

@@ -19,6 +19,7 @@ from clippool.model.codec import decode_extra
 from clippool.model.errors import Unavailable
 from clippool.model.shardset import ShardSet
 from clippool.model.steering import Queue
+from clippool.protocol.consensus.burst import MIN_JOBS
 from clippool.protocol.placement.partitions import node_of
 from clippool.protocol.reports.values import Closed, Decision
 from clippool.reducer import contained
@@ -31,6 +32,7 @@ from clippool.server.steering import teams_of
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 DURATION_BUCKETS_S = (0.1, 1, 10, 60, 300, 1800, 3600, 6 * 3600, 86_400)
 TALLY_DELAY_S = 0.05  # the job's waiting readers are answered first
+BURST_DELAY_S = 1.0  # and so are those of the jobs that close with it
 STALL_S = 10  # a replica that is silent for no longer has only stalled
 MISSES_JOBS_AFTER_S = 2  # one that has been silent for this long at a close may never have had the job
 
@@ -142,7 +144,8 @@ class _Closings:
                     for name in reducers[: reducers.index(self._reducer.name)]
                     if self._reducer.peers.silent_for_s(name) < MISSES_JOBS_AFTER_S
                 }
-                delay_s = STALL_S if earlier else TALLY_DELAY_S
+                is_in_burst = len(self._reducer.state.burst) >= MIN_JOBS
+                delay_s = STALL_S if earlier else BURST_DELAY_S if is_in_burst else TALLY_DELAY_S
                 asyncio.get_running_loop().call_later(delay_s, self._tally, value, earlier)
 
     def _run_of(self, name: str) -> int:

@@ -17,10 +17,12 @@ def _floats(name: str, values: ArrayLike | None, none_is: float = np.nan) -> NDA
 
 
 def ids_in(name: str, values: ArrayLike, most: int) -> NDArray[Any]:
+    if type(values) is int and 0 <= values <= most:
+        return np.array(values, np.float64)
     array = _floats(name, values)
-    bad = ~((array >= 0) & (array <= most) & (array == np.floor(array)))
-    if bad.any():
-        at = int(bad.argmax())
+    are_ids = (array >= 0) & (array <= most) & (array == np.floor(array))
+    if np.count_nonzero(are_ids) < array.size:
+        at = int(are_ids.argmin())
         raise Invalid(f"{name} must be integers from 0 to {most:,}, but number {at} is {array.flat[at]:g}")
     return array
 

@@ -71,7 +71,9 @@ def rollouts_provenance(
     worker: str, rollout: int, uri: object, lost: RolloutsLost | None
 ) -> Provenance | None:
     """The same for a single rollout, whose lost draws need not name it."""
-    draws = None if lost is None else tuple(_own_draw(rollout, one) for one in _items("lost", lost))
+    draws: tuple[LostDraw, ...] | None = None if lost is None else ()
+    if lost is not None and (type(lost) not in (list, tuple) or lost):  # most lists are empty
+        draws = tuple(_own_draw(rollout, one) for one in _items("lost", lost))
     if draws and len(draws) > limits.MAX_LOST_DRAWS:
         raise Invalid(f"a rollout may have {limits.MAX_LOST_DRAWS:,} lost draws")
     text = checked_uri(uri)

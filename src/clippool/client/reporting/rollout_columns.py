@@ -98,7 +98,7 @@ def _listed(name: str, column: Any, count: int) -> list[Any]:
     items = [] if isinstance(column, str) or not isinstance(column, Iterable) else list(column)
     if len(items) != count:
         raise Invalid(f"{name} must be a list with one item for each of the {count:,} rollouts")
-    if set(map(type, items)) == {str}:
+    if set(map(type, items)) <= {str, list, tuple}:
         return items
     return [
         one if type(one) is str or (is_score(one) and not (isinstance(one, float) and one != one)) else None

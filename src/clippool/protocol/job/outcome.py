@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.censoring import Redos
-from clippool.model.codec import to_json
+from clippool.model.codec import to_json, to_json_with_no_shards
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
 from clippool.model.draws import DRAWS_FORMAT, Draws
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
@@ -240,7 +240,8 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
         failed=failed,
     )
-    if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
+    # Decoding raises for a figure that is not a number. Sets of shards have none, and would take the longest.
+    if replace(closed, body=to_json_with_no_shards(job)).job.id != closed.summary.id:
         raise RuntimeError(f"the result of job {entry.id} does not read back")
     if has_history:
         return replace(closed, redos=Redos(history_of(Layout.of(entry.spec), sealed.redos).workers))

@@ -27,6 +27,11 @@ def are_plain(draws: Draws) -> bool:
     return bool(is_plain) and not any(one.source for one in draws.runners.values())
 
 
+def _joined(*parts: NDArray[np.void]) -> NDArray[np.void]:
+    """`np.concatenate` would first compare their fields, which takes longer than the copy."""
+    return np.frombuffer(b"".join([part.tobytes() for part in parts]), LOST)
+
+
 class SentLosses:
     """Of the shards that count, in their order. `counted` has the places of their rollouts' scores.
 
@@ -39,10 +44,13 @@ class SentLosses:
         rows, self._spec, self._shards = draws.array, spec, shards
         self._size, self._starts = spec.most_rollouts or 1, sizes.cumsum() - sizes
         self._numbers = numbers
-        flags, is_later = rows["suspect"][counted], rows["draw"][counted] > 0
+        do_all_count = len(counted) == len(rows)  # so no list is pending
+        places: Ints | slice = slice(None) if do_all_count else counted
+        flags, is_later = np.ascontiguousarray(rows["suspect"][places]), rows["draw"][places] > 0
         is_conflicting, is_told = flags & int(Sent.CONFLICTING) > 0, flags & int(Sent.TOLD) > 0
-        pending = ((rows["stage"] == int(Stage.DENIED)) & are_sent(rows)).nonzero()[0]
-        if len(pending):
+        pending = counted[:0]
+        if not do_all_count:
+            pending = ((rows["stage"] == int(Stage.DENIED)) & are_sent(rows)).nonzero()[0]
             pending = pending[np.isin(rows["rollout"][pending] // self._size, shards)]
         awaited = rows["rollout"][pending].astype(np.intp)
         self.are_conflicting, self._are_later = self._any(is_conflicting), ~self._any(~is_later)
@@ -51,7 +59,8 @@ class SentLosses:
         counts, own = listed_losses(draws, counted)
         if spec.seeded:
             is_told, counts, own, pending = is_told & (counts == 0), 0 * counts, own[:0], pending[:0]
-        self._parts = [self._lost(numbers.repeat(counts), own["cause"], own["age_s"])] if len(own) else []
+        at = (counts > 0).nonzero()[0]
+        self._parts = [self._lost(numbers[at].repeat(counts[at]), own["cause"], own["age_s"])]
         if len(pending):
             counts, own = listed_losses(draws, pending := pending[~np.isin(awaited, numbers[is_told])])
             awaited = rows["rollout"][pending].astype(np.intp)
@@ -64,8 +73,8 @@ class SentLosses:
         self._is_untold = ~(is_told | is_implied) & self._have_lists.repeat(sizes)
 
     def _any(self, by_rollout: Flags) -> Flags:
-        if not by_rollout.any():
-            return np.zeros(len(self._starts), bool)
+        if (count := np.count_nonzero(by_rollout)) in (0, len(by_rollout)):
+            return np.full(len(self._starts), count > 0)
         found: Flags = np.logical_or.reduceat(by_rollout, self._starts)
         return found
 
@@ -89,8 +98,9 @@ class SentLosses:
 
     def listed(self, failed: Failed) -> tuple[Ragged, Flags]:
         """Each report's lost draws, as `reruns.with_reruns` leaves them, and whether it lists its scores."""
-        reports, lost = (np.concatenate(column) for column in zip(*self._parts, strict=True))
-        order = np.lexsort((lost["rollout"], reports))
+        places, listed = zip(*self._parts, strict=True)
+        reports, lost = np.concatenate(places), _joined(*listed)
+        order = (reports << 32 | lost["rollout"]).argsort(kind="stable")
         order = order[self._have_lists[reports[order]]]
         reports, lost, count = reports[order], lost.take(order), len(self._shards)
         is_listed = self._any(self._is_untold) | (np.bincount(reports, minlength=count) > 0)
@@ -101,5 +111,5 @@ class SentLosses:
             whole, every = self._lost(self._shards[is_rerun & ~self._have_lists] * self._size)
             every["rollout"] = EVERY_ROLLOUT
             reports = np.concatenate([whole, at[is_rerun[at]], reports])
-            lost = np.concatenate([every, unseen[is_rerun[at]], lost]).take(reports.argsort(kind="stable"))
-        return Ragged(np.bincount(reports, minlength=count), lost.astype(LOST, copy=False)), is_listed
+            lost = _joined(every, unseen[is_rerun[at]], lost).take(reports.argsort(kind="stable"))
+        return Ragged(np.bincount(reports, minlength=count), lost), is_listed

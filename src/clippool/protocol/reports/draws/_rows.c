@@ -645,15 +645,15 @@ typedef struct {
     char *rows, *scores, *text;
     size_t count, text_bytes;
     int with_text, with_ages, is_settled;
-    Keys runners;
+    Keys *runners; /* while it counts */
 } Output;
 
-static inline void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw, int flags) {
+static inline __attribute__((always_inline)) void put(const Rows *self, Output *out, const Cell *cell, uint32_t rollout, uint32_t draw, int flags) {
     int has_figures = cell->suspect & SENT_ROW || (cell->stage == SCORED && cell->cut_short); /* in its trace */
     size_t trace_bytes = out->with_text || has_figures ? cell->trace_bytes : 0;
     size_t uri_bytes = out->with_text == ALL_TEXT ? cell->uri_bytes : 0, size = uri_bytes + trace_bytes;
     if (!out->rows) {
-        out->count++, out->text_bytes += size, add_key(&out->runners, cell->runner);
+        out->count++, out->text_bytes += size, add_key(out->runners, cell->runner);
         return;
     }
     Row *row = (Row *)out->rows + --out->count;
@@ -690,7 +690,10 @@ static void prefetch_later(const Rows *self, size_t rollout) {
     }
 }
 
-static int walk(const Rows *self, Output *out, const char *numbers, const char *parts, Py_ssize_t count) {
+/* It works on copies of both structs, which the compiler need not read again after each byte that it writes. */
+static int walk(const Rows *table, Output *given, const char *numbers, const char *parts, Py_ssize_t count) {
+    const Rows own = *table, *self = &own;
+    Output copy = *given, *out = &copy;
     PyThreadState *unlocked = self->is_frozen && count > MAX_LOCKED_ROWS ? PyEval_SaveThread() : NULL;
     Py_ssize_t at = count;
     while (at--) {
@@ -699,6 +702,8 @@ static int walk(const Rows *self, Output *out, const char *numbers, const char *
         if (rollout >= self->rollouts)
             break;
         prefetch_later(self, (size_t)rollout - BLOCK);
+        if (rollout >= BLOCK && self->firsts)
+            __builtin_prefetch(first_of(self, rollout - BLOCK));
         int wanted = parts ? parts[at] : FIRST | LATER | SENT, marks = self->marks ? self->marks[rollout] : 0;
         for (uint32_t next = wanted & LATER && marks & HAS_LATER ? self->latest[rollout] : 0; next;) {
             const Link *link = link_at(self, next);
@@ -711,8 +716,9 @@ static int walk(const Rows *self, Output *out, const char *numbers, const char *
         if (sent == IN_FIRST) /* as most are */
             put(self, out, first_of(self, rollout), rollout, 0, 0);
         else if (sent)
-            put_sent(self, out, rollout);
+            *given = copy, put_sent(table, given, rollout), copy = *given;
     }
+    *given = copy;
     if (unlocked)
         PyEval_RestoreThread(unlocked);
     return at < 0;
@@ -721,10 +727,12 @@ static int walk(const Rows *self, Output *out, const char *numbers, const char *
 /* The first walk. It gives the keys of the runners. */
 static PyObject *counted(Rows *self, Output *out, PyObject *numbers, PyObject *parts) {
     Py_ssize_t count = PyBytes_GET_SIZE(numbers) / 4, part_bytes = parts ? PyBytes_GET_SIZE(parts) : 0;
+    Keys runners = {0};
+    out->runners = &runners;
     if (PyBytes_GET_SIZE(numbers) % 4 == 0 && (!part_bytes || part_bytes == count) &&
         walk(self, out, PyBytes_AS_STRING(numbers), part_bytes ? PyBytes_AS_STRING(parts) : NULL, count))
-        return listed(&out->runners);
-    PyMem_RawFree(out->runners.slots);
+        return listed(&runners);
+    PyMem_RawFree(runners.slots);
     return PyErr_Format(PyExc_ValueError, "these are not rollouts of this table");
 }
 
