@@ -19,7 +19,7 @@ pytestmark = pytest.mark.slow
 
 
 def fleet_of(slots, draw, form="rollout", seed=0):
-    return Agents(slots, form, draw, seed, turn_s=0.05, is_checked=False)
+    return Agents(slots, form, draw, seed, turn_s=0.05)
 
 
 def run_to(fleet, elapsed_s):
@@ -94,7 +94,7 @@ def test_draws_that_keep_killing_their_workers_are_no_wave(workers, seed):
     random, killers, fleet = Random(seed), set(), fleet_of([1] * workers, draw, seed=seed)
     job = run_to(fleet, 60).submit(6 * workers, 1, max_attempts=10)
     fleet.finish()
-    listed = killers & {row.rollout for row in job.lost}
+    listed = (killers & {row.rollout for row in job.lost}) | {row.rollout for row in having_run(job)}
     assert result_of(job).unknown_draws >= len(listed) > 0
 
 
@@ -175,16 +175,25 @@ def test_a_worker_that_dies_alone_with_its_leader_leaves_no_lean_to_quick_outcom
     assert abs(sum(map(lean_of, range(3))) / 3) < 0.015
 
 
-@pytest.mark.parametrize("fault", ["none", "frames are lost", "frames are lost, and the leader goes"])
+@pytest.mark.parametrize(
+    "fault", ["none", "frames are lost", "frames are late", "frames are lost, and the leader goes"]
+)
 def test_the_brief_draws_of_a_fleet_that_was_idle_are_not_aged_past_their_ends_or_the_wave(fault):
     """The job comes at 5 s, and the wave at 6.5 s."""
     random = Random(0)
     fleet = fleet_of([24] * 4, lambda *_: (1.0, random.uniform(0.1, 0.8)))
-    if fault != "none":
+    if fault == "frames are late":
+        fleet.after(6.1, setattr, fleet, "send", lambda *sent: fleet.after(7, Agents.send, fleet, *sent))
+        fleet.after(7, delattr, fleet, "send")
+    elif fault != "none":
         cut_off(fleet, 6.1 - ("leader" in fault) / 2, math.inf)
     fleet.after(6.5, fleet.kill, *range(4))
     if "leader" in fault:
         fleet.after(6.6, fleet.new_leader)
     job = run_to(fleet, 5).submit(500, 1)
     fleet.finish()
+    begun, wave_at = fleet.begun(job), fleet.began_at + 6.5
+    runs = [(row, begun[row[1:3]][0]) for row in job.lost if row[1:3] in begun]
+    excess_s = sorted(row.seconds - (min(one.ends_at, wave_at) - one.started_at) for row, one in runs)
     assert len(ages_of(job)) > 60
+    assert fault != "none" or excess_s[len(excess_s) // 2] > -0.05
