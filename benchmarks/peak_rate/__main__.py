@@ -36,6 +36,7 @@ from clippool.protocol.placement.partitions import node_of
 from clippool.simulate.chaos.sandbox import Sandbox
 from clippool.simulate.processes import allow_many_connections
 
+JOBS_OF_A_LOAD = 10**6
 OPTIONS = {
     "tasks": (1, "which share the workers and the jobs evenly"),
     "workers": (1000, ""),
@@ -54,6 +55,7 @@ OPTIONS = {
     "starved_share": (0.1, "of the time, for which a starved node runs"),
     "after_s": (20.0, "how long the run goes on after it"),
     "logs": ("", "a folder for the nodes' logs"),
+    "load": (0, "start no cluster, and be this one of the loads of the environment's, counting from 1"),
 }
 
 
@@ -72,6 +74,8 @@ def run_fleet(*arguments):
 
 
 def start_site(options, stack):
+    if options.load:
+        return SimpleNamespace(cluster=SimpleNamespace(names=[], env=dict))
     folder, sandbox = Path(stack.enter_context(tempfile.TemporaryDirectory())), None
     if options.apart or options.fault.startswith("cut"):
         sandbox = Sandbox.enter([f"n{number + 1}" for number in range(options.nodes)])
@@ -98,7 +102,7 @@ def start_site(options, stack):
 def start_fleet(options, tasks, stack):
     """Returns its processes and their board."""
     board = Board(parts := min(max(len(os.sched_getaffinity(0)) - 1, 1), options.workers))
-    names = [(f"w{at}", tasks[at % len(tasks)], f"z{at % 3}") for at in range(options.workers)]
+    names = [(f"w{options.load}-{at}", tasks[at % len(tasks)], f"z{at % 3}") for at in range(options.workers)]
     processes = []
     for part in range(parts):
         arguments = names[part::parts], options.slots, options.mean_s, board, part
@@ -125,10 +129,10 @@ async def measure(options, site, tasks, processes):
     loop, cluster, marks = asyncio.get_running_loop(), site.cluster, SimpleNamespace(fault=None)
     slots = options.workers * options.slots * (faults.SURGE if options.fault == "surge" else 1)
     jobs = options.jobs or 3 * slots // options.rollouts
-    jobs, places = max(jobs, 3 * len(tasks)), Places(list(reducers_of(cluster.config.nodes)), 0)
+    jobs = max(jobs, 3 * len(tasks))
 
     def cause_fault():
-        began_s = time.time()
+        began_s, places = time.time(), Places(list(reducers_of(cluster.config.nodes)), 0)
         for wait_s in faults.FAULTS[options.fault](site, node_of(places.owner_of(tasks[0])), options.fault_s):
             time.sleep(wait_s)
         ended_s = time.time()
@@ -136,7 +140,7 @@ async def measure(options, site, tasks, processes):
         return began_s, ended_s, time.time()
 
     async with clippool.AsyncClient(timeout=120) as client, asyncio.TaskGroup() as group:
-        team = Team(client, options.rollouts)
+        team = Team(client, options.rollouts, options.load * JOBS_OF_A_LOAD)
         keepers = [group.create_task(team.keep_one_open(tasks[at % len(tasks)])) for at in range(jobs)]
         while team.submitted < jobs:
             await asyncio.sleep(0.1)
@@ -164,7 +168,9 @@ def main():
     options = parser.parse_args()
     if options.fault and options.fault not in faults.FAULTS:
         parser.error(f"no such fault: {options.fault}")
-    tasks = [f"peak:task{number}" for number in range(options.tasks)]
+    if options.fault and options.load:
+        parser.error("a fault needs a cluster of its own")
+    tasks = [f"peak:task{options.load * options.tasks + number}" for number in range(options.tasks)]
     allow_many_connections()
     with ExitStack() as stack:
         site = start_site(options, stack)

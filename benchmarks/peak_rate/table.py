@@ -23,6 +23,19 @@ def back_after(shares, low=STALLED_SHARE):
     return f"in {BIN_S * (last_low + later[0]):.1f} s" if len(later) else "never"
 
 
+def show_nodes(cores, other, kernel, saved, usages):
+    nodes = other + sum(map(sum, cores.values()))
+    print(
+        f"{1e6 * nodes / max(saved, 1):.1f} µs of the nodes for a rollout: "
+        f"{nodes:.2f} cores, {kernel:.2f} in the kernel"
+    )
+    print(f"cores outside the reducers: {other:.2f}")
+    for node, shares in cores.items():
+        print(f"cores of {node}'s reducers:", *(f"{share:.2f}" for share in shares))
+    largest = [max(one.memory_bytes for one in used.values() if one.kind in cores) / 1e6 for used in usages]
+    print(f"the largest reducer went from {largest[0]:,.0f} to {largest[1]:,.0f} MB")
+
+
 def show(options, marks, board, finals):
     """`finals` has each job's number, and when the team held its result."""
     counts, zero_s = board.counts, board.zero_s
@@ -52,21 +65,11 @@ def show(options, marks, board, finals):
         kernel_s = used.kernel_s - was.kernel_s
         cores.setdefault(used.kind, []).append((used.user_s - was.user_s + kernel_s) / (ended_s - began_s))
         kernel += (used.kind != "load") * kernel_s / (ended_s - began_s)
-    load, other, saved = cores.pop("load"), sum(cores.pop("other")), rate(*hold)
-    nodes = other + sum(map(sum, cores.values()))
+    load, other, saved = cores.pop("load"), sum(cores.pop("other", ())), rate(*hold)
     offered = options.workers * options.slots / options.mean_s
     print(f"{saved:,.0f} saved a second, of {offered:,.0f} offered, in {rate(*hold, FRAMES):,.0f} frames")
-    print(
-        f"{1e6 * nodes / max(saved, 1):.1f} µs of the nodes for a rollout: "
-        f"{nodes:.2f} cores, {kernel:.2f} in the kernel"
-    )
-    print(f"cores outside the reducers: {other:.2f}")
-    for node, shares in cores.items():
-        print(f"cores of {node}'s reducers:", *(f"{share:.2f}" for share in shares))
-    largest = [
-        max(one.memory_bytes for one in used.values() if one.kind in cores) / 1e6 for used in (before, after)
-    ]
-    print(f"the largest reducer went from {largest[0]:,.0f} to {largest[1]:,.0f} MB")
+    if cores:
+        show_nodes(cores, other, kernel, saved, (before, after))
     late_ms = between(*hold, LATE_MS).max(0)
     print(
         f"the load took {sum(load):.2f} cores, and at most {max(load):.2f} a process. Its ticks were up to "

@@ -13,9 +13,13 @@ PER_SHARD, DEADLINE_S = 20, 3600
 
 
 class Team:
-    def __init__(self, client, rollouts):
+    def __init__(self, client, rollouts, first_number):
         self.final, self.refused, self.wrong, self.redrawn = [], 0, [], 0
-        self._client, self._shards, self._numbers = client, rollouts // PER_SHARD, itertools.count()
+        self._client, self._shards, self._numbers = (
+            client,
+            rollouts // PER_SHARD,
+            itertools.count(first_number),
+        )
         self.submitted, self._unread = 0, []
 
     async def keep_one_open(self, task):
