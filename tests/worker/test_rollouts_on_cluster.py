@@ -40,7 +40,9 @@ import clippool
 
 @clippool.rollout
 def run(rollout):
-    if rollout.index or rollout.attempt:
+    try:  # only the first goes on, since one that ended just before a signal is rightly preempted too
+        Path("first").mkdir()
+    except FileExistsError:
         return 1
     helper = multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])
     helper.start()
