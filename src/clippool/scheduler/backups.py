@@ -108,13 +108,19 @@ def settle(state: State, now: float) -> None:
     draws, jobs, families = state.draws, state.jobs, state.families
     job, is_check, has_score = families.job, families.purpose == CHECK, families.best != NO_SCORE
     last_call_s = np.minimum(LAST_CALL_S + 2 * state.journal.save_s, LAST_CALL_SHARE * jobs.deadline_s)
-    is_decided = has_score & ~is_check & (_may_race(state) | (now > jobs.ends_at - last_call_s))[job]
-    checks = totals(job, families.open * is_check, jobs.capacity)
+    may_decide = _may_race(state) | (now > jobs.ends_at - last_call_s)
+    is_decided, is_spare, is_recalled = np.zeros((3, families.capacity), bool)
+    own = where(has_score & ~is_check)
+    is_decided[own] = may_decide.take(job.take(own))
+    own = where(is_check)
+    checks = totals(job.take(own), families.open.take(own), jobs.capacity)
     needs_checks = jobs.is_seeded & (jobs.unconfirmed > 0) & (jobs.left > checks)
     jobs.unplanned[~needs_checks] = 0
-    is_spare = is_check & ~needs_checks[job]
-    families.free(where(is_spare & (families.open == 0)))
-    is_recalled = (families.purpose == RESERVE) & ~copies.are_missing(state)[families.workers[:, 0]]
+    is_spare[own] = ~needs_checks.take(job.take(own))
+    if len(spent := own.compress(is_spare.take(own) & (families.open.take(own) == 0))):
+        families.free(spent)
+    own = where(families.purpose == RESERVE)
+    is_recalled[own] = ~copies.are_missing(state).take(families.workers[own, 0])
     is_touched = (families.has_news & ~is_check | is_decided | is_spare | is_recalled) & (families.open > 0)
     if not is_touched.any():
         return

@@ -257,12 +257,12 @@ class Writer:
         )
         are_ours = jobs["claim"].take(batch.handles.take(places)) == batch.claims.take(places)
         places, votes = places.compress(are_ours), votes.compress(are_ours)
-        batch.needed[places] -= votes == Outcome.TAKEN
-        batch.spare[places] -= votes != Outcome.TAKEN
-        batch.lacks_room[places] |= votes == Outcome.NO_ROOM
-        full = batch.handles.take(places.compress(votes == Outcome.NO_ROOM))
+        batch.needed[places] -= votes == Outcome.TAKEN.value
+        batch.spare[places] -= votes != Outcome.TAKEN.value
+        batch.lacks_room[places] |= votes == Outcome.NO_ROOM.value
+        full = batch.handles.take(places.compress(votes == Outcome.NO_ROOM.value))
         jobs["is_bare"][full] |= jobs["failures"].take(full) >= BARE_FROM_FAILURE
-        are_lost = (votes > Outcome.RETRY) & (votes != Outcome.NO_ROOM)
+        are_lost = (votes > Outcome.RETRY.value) & (votes != Outcome.NO_ROOM.value)
         tokens = jobs["token"].take(batch.handles.take(places.compress(are_lost)))
         lost = list(zip(tokens.tolist(), map(Outcome, votes.compress(are_lost).tolist()), strict=True))
         for token, _ in lost:
