@@ -5,7 +5,7 @@ import math
 import time
 from collections import defaultdict
 from random import Random
-from unittest.mock import MagicMock, Mock
+from unittest.mock import MagicMock, Mock, PropertyMock
 
 import pytest
 
@@ -150,3 +150,23 @@ async def test_costly_turns_are_not_repeated_for_each_job_that_ends(monkeypatch)
         await until(lambda: led.scheduler.turn.call_count)
         await asyncio.sleep(2 * leader.MIN_EXTRA_GAP_S)
     assert led.scheduler.turn.call_count == 1
+
+
+@pytest.mark.parametrize("has_loaded", [False, True])
+@scenario
+async def test_after_a_costly_turn_loading_has_the_core_for_a_while(monkeypatch, has_loaded):
+    monkeypatch.setattr(leader.LedJobs, "is_busy", is_busy := PropertyMock(return_value=True))
+    rig, clock = Rig(monkeypatch), Mock(return_value=0.0)
+    rig.port.now = clock
+    sent = rig.hear(1, [0])
+    own = rig.scheduling.leaders["t"]
+    own._busy_s, own.scheduler.turn = clock, lambda _: setattr(clock, "return_value", clock() + 0.05)
+    await until(lambda: rig.answers["gate1"] == sent)
+    later = rig.hear(1, [1])
+    await until(lambda: is_busy.call_count > 2)
+    assert rig.answers["gate1"] == sent
+    if has_loaded:
+        is_busy.return_value = False
+    else:
+        clock.return_value += 0.051 * leader.LOADING_TIMES
+    await until(lambda: rig.answers["gate1"] == sent + later)

@@ -1,6 +1,7 @@
 """How a leader keeps its scheduler's jobs in step with the store. Both of those are scripted."""
 
 import asyncio
+from contextlib import nullcontext
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -11,7 +12,7 @@ from clippool.dispatch import led_jobs, load_queue
 from clippool.dispatch.led_jobs import LedJobs
 from clippool.dispatch.load_queue import MAX_LOADS
 from clippool.model.changes import Loaded
-from clippool.model.draws import job_token
+from clippool.model.draws import Draws, job_token
 from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.model.spec import Spec, StoredSpec, key_of
 from clippool.protocol.draws.batches import Outcome
@@ -35,6 +36,7 @@ class Rig:
     def __init__(self, leads=True):
         self.calls, self.loads, self.unknown, self.stored = [], [], {}, {}
         reducer = Mock(tasks=Tasks(), **{"ports.random": Random(0), "jobs.find_even_deleted": self._find})
+        reducer.ports.clock.now = lambda: 0
         reducer.state.amendments.priorities = {}
         self.jobs = LedJobs("t", reducer, self, self, lambda work: work(0))
         if leads:
@@ -54,11 +56,14 @@ class Rig:
         if error:
             done.set_exception(error)
         else:
-            done.set_result(SimpleNamespace(token=token_of(entry), generation=generation))
+            done.set_result(SimpleNamespace(token=token_of(entry), generation=generation, draws=Draws()))
         await settle()
 
     def drop(self, token):
         pass
+
+    def together(self, _now):
+        return nullcontext()
 
     def add(self, job, _now):
         self.calls.append(("add", job.token))

@@ -61,7 +61,8 @@ def test_it_holds_what_a_plain_dict_does(seed):
     assert table.copy_bytes == sum(map(len, (whole(table).rows, whole(table).scores, whole(table).text)))
     firsts = table.first_scores()
     others = [row for (at, draw), row in sorted(plain.rows.items()) if draw or row.stage != SCORED]
-    assert table.others(firsts) == packed([row._replace(uri=b"", trace=b"") for row in others], metrics)
+    bare = packed([row._replace(uri=b"", trace=b"") for row in others], metrics)
+    assert table.others(firsts) == replace(bare, runners={})
     assert firsts.sum() + len(others) == table.count
 
     other = new_table(rollouts, metrics)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from clippool.model.draws import Draws
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.rollouts import Layout
+from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import key_of
 from clippool.protocol.draws.answers import page_size
 from clippool.protocol.draws.backlog import bared
@@ -107,16 +108,17 @@ class Claims:
                     sizes[name] = 0
                 groups[name][-1][key] = one
                 sizes[name] += min(Layout.of(one.entry.spec).rollouts, page_size())
+        runners = RunnerIndex()
         for name in sorted(groups, key=self._peers.name.__eq__):
             for group in groups[name]:
                 claim = Claim(partition_map.version, {key: one.epoch for key, one in group.items()})
-                self._peers.ask(name, claim, partial(_hear, group, name))
+                self._peers.ask(name, claim, partial(_hear, group, runners, name))
 
     async def _all_pages(self, one: _Try, reducer: str, first: HeldDraws) -> HeldDraws:
-        key, pages = key_of(one.entry.id), [first]
+        key, pages, runners = key_of(one.entry.id), [first], RunnerIndex.of(first.others.runners)
         while pages[-1].next:
             answer = await self._peers.call(reducer, Claim(one.version, {key: one.epoch}, pages[-1].next))
-            page = held_in(answer, key) if isinstance(answer, Claimed) else None
+            page = _held_in(answer, [key], runners).get(key)
             if not page or (page.outcome, page.nonce, page.redos) != (
                 Outcome.TAKEN,
                 first.nonce,
@@ -157,7 +159,14 @@ class Claims:
             raise Unavailable(CHANGED)
 
 
-def _hear(tries: dict[int, _Try], reducer: str, answer: object) -> None:
-    for key, one in tries.items():
-        if not one.done.done():
-            one.hear(reducer, held_in(answer, key) if isinstance(answer, Claimed) else None)
+def _held_in(answer: object, keys: list[int], runners: RunnerIndex) -> dict[int, HeldDraws | None]:
+    if not keys or not isinstance(answer, Claimed):
+        return {}
+    runners.add(answer.runners)
+    return {key: held_in(answer, key, runners) for key in keys}
+
+
+def _hear(tries: dict[int, _Try], runners: RunnerIndex, reducer: str, answer: object) -> None:
+    held = _held_in(answer, keys := [key for key, one in tries.items() if not one.done.done()], runners)
+    for key in keys:
+        tries[key].hear(reducer, held.get(key))

@@ -15,7 +15,6 @@ from clippool.protocol.reports.values import Entry
 from clippool.reducer.process import Reducer
 
 RESEND_S = 0.025  # a little over a turn, so that what had to wait mostly goes with the next one's changes
-PASS_S = 0.05  # of loading, in one pass of the event loop
 
 
 class DrawStore:
@@ -35,24 +34,14 @@ class DrawStore:
         self._claims, self._writer, self._loop = Claims(reducer), Writer(), asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._is_closed = False
-        self._pass_began_at: float | None = None
         self._answered_at: dict[str, tuple[int, float]] = {}  # by replica, as in `Written`
 
     async def load(self, entry: Entry) -> Loaded:
         """Fence the job, and read it. Raises `Unavailable`, or `Conflict` if it is no longer open."""
         epoch, reading = await self._claims.claim(entry)
-        await self._give_way()
         job = reading.loaded()
         self._writer.add(job.token, key_of(job.id), entry.nonce, epoch, job.generation, reading.metrics)
         return job
-
-    async def _give_way(self) -> None:
-        """Hundreds of claims may end at once, and taking those jobs up must not stop the heartbeats."""
-        while self._pass_began_at is not None and self._now() - self._pass_began_at > PASS_S:
-            await asyncio.sleep(0)
-        if self._pass_began_at is None:
-            self._pass_began_at = self._now()
-            self._loop.call_soon(setattr, self, "_pass_began_at", None)
 
     def write(self, changes: Changes) -> None:
         self._writer.write(changes)

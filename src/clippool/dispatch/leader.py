@@ -33,6 +33,8 @@ QUIET_TURN_S = 0.1  # with no news, while it has jobs
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
 MIN_EXTRA_GAP_S = 0.01
 EXTRA_SHARE = 0.1  # of a core. More extra turns would keep a busy leader from hearing of its saves
+# While many jobs load, that gets so many times what the last turn took. Turns would leave it almost nothing.
+LOADING_TIMES, MAX_LOADING_S = 3, 0.3
 MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
 
@@ -57,7 +59,7 @@ class Leader:
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
         self._extra_timer: asyncio.TimerHandle | None = None
-        self._extra_from = -math.inf
+        self._extra_from = self._loads_until = -math.inf
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
         self.spent_s = 0.0  # on turns, since its reducer last asked
         self._has_news = False  # so its next turn is due already
@@ -133,7 +135,10 @@ class Leader:
 
     def _queue_turn(self) -> None:
         self._has_news = True
-        self._port.soon(partial(self._contain, self._turn))
+        if self._port.now() < self._loads_until and self.jobs.is_busy:
+            self._turn_in(TURN_S)
+        else:
+            self._port.soon(partial(self._contain, self._turn))
 
     def _turn(self, now: float) -> None:
         self._turned_at, self._has_news, spent_s = now, False, self.spent_s
@@ -143,7 +148,8 @@ class Leader:
         if self._inbox or is_clogged:
             self._has_news = True
             self._turn_in(TURN_S * is_clogged)
-        self._pace.note(self.spent_s - spent_s)
+        self._pace.note(cost_s := self.spent_s - spent_s)
+        self._loads_until = self._port.now() + min(LOADING_TIMES * cost_s, MAX_LOADING_S)
 
     def _work(self, now: float) -> None:
         busy_s = self._busy_s()

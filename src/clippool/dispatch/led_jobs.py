@@ -2,15 +2,19 @@
 or a rival."""
 
 import asyncio
+import math
+from collections import deque
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from functools import partial
 from itertools import islice
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from clippool.dispatch.draw_store import DrawStore
 from clippool.dispatch.load_queue import LoadQueue
+from clippool.model.changes import Loaded
 from clippool.model.draws import job_token
 from clippool.model.errors import ClippoolError, Conflict, NotFound, Unavailable
 from clippool.model.spec import key_of
@@ -23,6 +27,8 @@ from clippool.scheduler.interface import Driven
 # After another leader has fenced a job. The wait doubles each time, so that one of the two gets work done.
 FENCED_S, MAX_FENCED_S = 0.1, 3.0
 MAX_LOOK_UPS = 64  # at once
+PASS_S, PASS_ROWS = 0.025, 50_000  # of taking jobs up, in one pass of the event loop
+MANY_LOADS, FLOWING_S = 32, 0.1
 
 
 @dataclass(eq=False)
@@ -33,6 +39,12 @@ class _Job:
     fenced: int = 0  # times
     allowed: frozenset[str] = frozenset()  # versions of its task's code
     deadline_s: float = 0  # if it was lengthened
+
+
+class _Read(NamedTuple):
+    job: _Job
+    loaded: Loaded
+    announced: int  # the job's, before it was read
 
 
 class LedJobs:
@@ -59,7 +71,8 @@ class LedJobs:
         self._priorities = reducer.state.amendments.priorities
         self._queue, self._aside = LoadQueue(scheduler.ending_jobs), aside
         self.adding: str | None = None  # the job that the scheduler is taking up at this moment
-        self._may_load = self._is_closed = False
+        self._read, self._now, self._added_at = deque[_Read](), reducer.ports.clock.now, -math.inf
+        self._may_load = self._is_closed = self._is_taking_up = False
 
     def __len__(self) -> int:
         return len(self._jobs)
@@ -69,6 +82,12 @@ class LedJobs:
 
     def is_loading(self, job_id: str) -> bool:
         return job_id in self._tokens and self.token_of(job_id) is None
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether many jobs are on their way, and they keep coming."""
+        are_many = len(self._read) + len(self._queue) > MANY_LOADS
+        return are_many and (bool(self._read) or self._now() < self._added_at + FLOWING_S)
 
     def token_of(self, job_id: str) -> int | None:
         """If the scheduler has that job now."""
@@ -154,20 +173,44 @@ class LedJobs:
                     self.on_closed(job.entry.id)
             except Unavailable:
                 wait_s = backoff_s(failures := failures + 1, SLOW_TICK_S)
-        if token not in self._jobs:
-            self._store.drop(token)
-        elif self._jobs[token] is job:
-            job.generation = loaded.generation
-            if job.allowed or job.deadline_s:
-                note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
-                loaded = loaded._replace(allowed=job.allowed, note=note)
-            self.adding = job.entry.id
-            self._change(partial(self._scheduler.add, loaded))
-            self.adding = None
+        self._read.append(_Read(job, loaded, announced))
+        if not self._is_taking_up:
+            self._is_taking_up = True
+            while self._read:
+                await asyncio.sleep(0)
+                self._take_up_some()
+            self._is_taking_up = False
+
+    def _take_up_some(self) -> None:
+        """Hundreds of claims may end at once, and taking those jobs up must not stop the heartbeats."""
+        added: list[_Read] = []
+        self._change(partial(self._add, added))
+        self.adding, self._added_at = None, self._now()
+        if self._is_closed:
+            self._read.clear()
+        for job, loaded, announced in added:
             if changed := self._priorities.get(place := (job.entry.accepted_ms, key_of(job.entry.id))):
                 self._change(partial(self._scheduler.set_priority, place, changed[1]))
-            if self._jobs.get(token) is job and job.announced > max(announced, loaded.generation):
-                self._reload(token, job)
+            if self._jobs.get(loaded.token) is job and job.announced > max(announced, loaded.generation):
+                self._reload(loaded.token, job)
+
+    def _add(self, added: list[_Read], now: float) -> None:
+        until, rows = self._now() + PASS_S, 0
+        with self._scheduler.together(now):
+            while self._read and not (added and (rows > PASS_ROWS or self._now() > until)):
+                job, loaded, _ = read = self._read.popleft()
+                if loaded.token not in self._jobs:
+                    self._store.drop(loaded.token)
+                elif self._jobs[loaded.token] is job:
+                    job.generation, self.adding = loaded.generation, job.entry.id
+                    if job.allowed or job.deadline_s:
+                        note = replace(loaded.note, deadline_s=max(loaded.note.deadline_s, job.deadline_s))
+                        loaded = loaded._replace(allowed=job.allowed, note=note)
+                    self._scheduler.add(loaded, now)
+                    added.append(read)
+                    rows += loaded.draws.count
+            if len(added) != 1:
+                self.adding = None
 
     def look_up_unknown(self) -> None:
         """Workers hold draws of jobs that no replica has announced, as when they closed under a leader."""

@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager
 
 from clippool.protocol.reports.values import Entry
 
-MAX_LOADS = 256  # at once. Each trip waits for one of the leader's turns, which may be long
+MAX_LOADS = 512  # at once. Each trip waits for one of the leader's turns, and brings the whole fleet's names
 ENDING_LOADS = 3 * MAX_LOADS // 8  # of the half that is admitted together
 HOLD_S = 0.5  # after this a load gives up its place, since a job with no quorum must hold up no other
 
@@ -26,6 +26,10 @@ class LoadQueue:
         self._loop, self._ties = asyncio.get_running_loop(), itertools.count()
         self._waiting: list[tuple[_Rank, asyncio.Future[None]]] = []
         self._loading: set[asyncio.Future[None]] = set()
+
+    def __len__(self) -> int:
+        """About how many jobs wait or are being read."""
+        return len(self._waiting) + len(self._loading)
 
     @asynccontextmanager
     async def turn(self, token: int, entry: Entry) -> AsyncIterator[None]:

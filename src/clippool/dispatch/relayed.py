@@ -9,7 +9,7 @@ from clippool.wire.parity import Asker, Piece
 from clippool.wire.work import Mailbox
 
 # A message ends once it has so many, and so does a leader's turn. A longer one could pass for its death.
-MAX_FRAMES, MAX_HELLOS, MAX_BYTES = 5_000, 500, 4 * 2**20
+MAX_FRAMES, MAX_HELLOS, MAX_BYTES = 5_000, 1_500, 4 * 2**20
 
 
 class Frames(msgspec.Struct, array_like=True, tag=1, gc=False):

@@ -119,7 +119,7 @@ class Draws(msgspec.Struct, frozen=True, gc=False):
     rows: bytes = b""  # as DRAW
     scores: bytes = b""  # a little-endian float64 for each row and metric, by sorted name. NaN is no score
     text: bytes = b""  # each row's `uri` and then its trace, in UTF-8
-    runners: Mapping[int, Runner] = {}  # those of its rows by key, and perhaps a few others
+    runners: Mapping[int, Runner] = {}  # those of its rows by key, and perhaps others
     metrics: int = 1
 
     @property
@@ -221,7 +221,9 @@ def winners(rows: DrawRows) -> NDArray[np.intp]:
 
 def merged(*sets: Draws) -> Draws:
     """Of one job's leaders. Merging is commutative and idempotent."""
-    runners = {key: runner for one in sets for key, runner in one.runners.items()}
+    runners = sets[0].runners
+    if any(one.runners is not runners for one in sets):
+        runners = {key: runner for one in sets for key, runner in one.runners.items()}
     columns = [(one.rows, one.scores, one.text) for one in sets]
     unlike = [one for at, one in enumerate(columns) if one not in columns[:at]]  # replicas mostly agree
     rows, scores, text = map(b"".join, zip(*unlike, strict=True))

@@ -15,9 +15,14 @@ Lengths = NDArray[np.void]
 NO_LENGTHS: Lengths = np.zeros(0, LENGTH)
 
 
-def lengths_of(scored: DrawRows) -> Lengths:
+def are_timed(scored: DrawRows) -> NDArray[np.bool_]:
     """Declared scores say nothing of lengths, and an earlier job's fleet may have been far quicker."""
-    timed = ((scored["cause"] == 0) & (scored["seconds"] >= 0) & (scored["epoch"] > 0)).nonzero()[0]
+    flags: NDArray[np.bool_] = (scored["cause"] == 0) & (scored["seconds"] >= 0) & (scored["epoch"] > 0)
+    return flags
+
+
+def lengths_of(scored: DrawRows) -> Lengths:
+    timed = are_timed(scored).nonzero()[0]
     timed = timed.take(scored["seconds"].take(timed).argsort())
     shorter = max(len(timed) - MIN_LONGEST - int(LONGEST_SHARE * len(timed)), 0)
     edges = np.append(np.arange(0, shorter, shorter // SAMPLED + 1), np.arange(shorter, len(timed) + 1))

@@ -7,7 +7,7 @@ in for a draw that is lost, and the rollout is run again only once all of them a
 import numpy as np
 
 from clippool.scheduler import scores, seeding
-from clippool.scheduler.columns import Array, distinct, grouped, ranks, where
+from clippool.scheduler.columns import Array, are_first, distinct, grouped, ranks, where
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import CHECK, NO_SCORE
 from clippool.wire.fleet import Happened
@@ -29,15 +29,17 @@ def found(state: State, rows: Array) -> Array:
 
 
 def adopt(state: State, listed: Array, following: Array, best: Array) -> None:
-    """These open draws were read, in order. With each come its rollout's next number and lowest score."""
+    """These open draws were read, in order. Each one's rollout has another, or a score.
+
+    With each come its rollout's next number and lowest score.
+    """
     draws, families = state.draws, state.families
-    _, first, whose, counts = np.unique(draws.rollout[listed], True, True, True)
-    is_kin = (counts > 1) | (best[first] != NO_SCORE)
-    family = np.zeros(len(first), np.intp)
-    family[is_kin] = own = found(state, listed[first[is_kin]])
-    families.next[own], families.best[own] = following[first[is_kin]], best[first[is_kin]]
-    families.open[own], families.is_tallied[own] = counts[is_kin], families.best[own] != NO_SCORE
-    families.has_news[own], draws.family[listed] = True, family[whose]
+    is_first = are_first(draws.job.take(listed) << 32 | draws.rollout.take(listed))
+    first, whose = where(is_first), is_first.cumsum() - 1
+    own = found(state, listed.take(first))
+    families.next[own], families.best[own] = following.take(first), best.take(first)
+    families.open[own], families.is_tallied[own] = np.bincount(whose), families.best[own] != NO_SCORE
+    families.has_news[own], draws.family[listed] = True, own.take(whose)
 
 
 def are_last(state: State, rows: Array) -> Array:

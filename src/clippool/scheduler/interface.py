@@ -4,6 +4,7 @@ It calls `answers` again once `on_saved` has news, so that grants and receipts n
 """
 
 from collections.abc import Mapping
+from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -31,6 +32,9 @@ class Messages(NamedTuple):
 class Driven(Protocol):
     def add(self, job: Loaded, now: float) -> None:
         """Take up a job, or take it up again after `suspend`."""
+
+    def together(self, now: float) -> AbstractContextManager[None]:
+        """Call only `add` within it. Those jobs' rows are then taken in at once, which is far quicker."""
 
     def suspend(self, token: int, now: float) -> None:
         """Its unsaved changes may never be saved, and it must be read again. Its draws go on running."""

@@ -6,30 +6,25 @@ import struct
 import msgspec
 import numpy as np
 
-from clippool.model.causes import Cause
 from clippool.model.changes import Loaded
-from clippool.model.draws import Draws, Stage
-from clippool.model.lengths import Lengths, lengths_of
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.rollouts import Layout, has_blocks
 from clippool.model.spec import Spec
 from clippool.scheduler import (
     backups,
     decks,
-    families,
     goals,
-    lengths,
     limits,
     piles,
     placing,
     records,
     runs,
-    scores,
     seeding,
     spending,
     versions,
 )
-from clippool.scheduler.columns import Array, are_first, where
+from clippool.scheduler.adopting import Described
+from clippool.scheduler.columns import where
 from clippool.scheduler.eligibility import Terms
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import (
@@ -37,10 +32,7 @@ from clippool.scheduler.tables import (
     ALL_SAVED,
     CLAIMED,
     JOB_MARKS,
-    LISTED,
-    NO_SCORE,
     NO_SEAT,
-    QUEUED,
     REMOVED,
     UNREAD,
 )
@@ -48,7 +40,8 @@ from clippool.wire.fleet import BRIEF, Brief
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
 
-def add(state: State, loaded: Loaded, now: float) -> None:
+def add(state: State, loaded: Loaded, now: float) -> Described:
+    """Any rows that it has must then go to `adopting`."""
     jobs, spec, job = state.jobs, loaded.spec, state.job_row(loaded.token)
     if jobs.stage[job] != UNREAD:
         suspend(state, job)
@@ -69,7 +62,6 @@ def add(state: State, loaded: Loaded, now: float) -> None:
     backups.describe(state, job, loaded)
     seeding.describe(state, job, loaded)
     spending.describe(state, job, loaded)
-    group_of = spec.group_index()
     is_fresh = ~loaded.is_done
     is_fresh[loaded.draws.array["rollout"]] = False
     begun = runs.split_off(loaded, is_fresh, jobs.per_shard.item(job))
@@ -80,11 +72,7 @@ def add(state: State, loaded: Loaded, now: float) -> None:
         jobs.looks[job] = goals.Looks(state, job, is_fresh, loaded)
     if loaded.draws.rows:
         state.eligibility.has_narrowed |= bool(without or state.eligibility.verdicts)
-        _read_draws(state, job, loaded, begun, group_of, now)
-    if loaded.sample.rows:
-        weight = np.count_nonzero(loaded.is_done) / len(loaded.sample.array)
-        _learn_scores(state, job, loaded.sample, group_of, weight)
-        _learn_lengths(state, job, loaded.lengths, group_of)
+    return Described(job, loaded, begun)
 
 
 def _describe(state: State, job: int, loaded: Loaded) -> None:
@@ -147,82 +135,6 @@ def _packed(spec: Spec, declared: dict[str, float] | None) -> bytes:
     return (
         struct.pack(f"<{len(names)}d", *(declared.get(one, math.nan) for one in names)) if declared else b""
     )
-
-
-def _read_draws(state: State, job: int, loaded: Loaded, begun: Array, group_of: Array, now: float) -> None:
-    """Each open draw is awaited. A rollout with no score and no open draw gets a rerun.
-
-    The `begun` rollouts have had no draw, but others of their shards have, in a run.
-    """
-    draws, table, is_real = state.draws, loaded.draws.array, ~loaded.is_void
-    rollouts, stage, cause = table["rollout"], table["stage"], table["cause"]
-    whose = (is_first := are_first(rollouts)).cumsum() - 1
-    last = np.append(where(is_first)[1:], len(table)) - 1
-    is_scored = is_real & (stage == Stage.SCORED.value)
-    is_own = is_real & (table["epoch"] > 0)  # and not inherited
-    is_loss = is_own & (stage == Stage.LOST.value)
-    is_death = is_loss & table["cut_short"]
-    is_failure = is_loss | is_own & (stage == Stage.DENIED.value)
-    is_failure &= ~is_death & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
-    failures, deaths, scored = (np.bincount(whose, one) for one in (is_failure, is_death, is_scored))
-    is_short = (scored == 0) & ~loaded.is_done[rollouts[last]]
-    opened = where(is_real & (stage == Stage.GRANTED.value))
-    best = np.where(loaded.is_done[rollouts[last]], 0, NO_SCORE).astype(np.uint32)
-    np.minimum.at(best, whose[is_scored], table["draw"][is_scored])
-    state.jobs.refusals[job] = np.count_nonzero(stage == Stage.DENIED.value)
-    is_waiting = is_short.copy()
-    is_waiting[whose[opened]] = False
-
-    at = np.concatenate([opened, last[is_waiting]])
-    rows, own = draws.add(len(at)), whose[at]
-    listed, queued, following = rows[: len(opened)], rows[len(opened) :], table["draw"][last[own]] + 1
-    draws.job[rows], draws.rollout[rows], draws.at[rows] = job, rollouts[at], now
-    draws.group[rows] = group_of[rollouts[at] // state.jobs.per_shard[job]]
-    # The table does not say which failures were excused, so each rollout has a try left.
-    draws.failures[rows] = np.minimum(failures[own], loaded.spec.max_attempts - 1)
-    draws.deaths[rows], draws.has_failed[rows] = np.minimum(deaths[own], 2), failures[own] > 0
-    draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
-    draws.phase[listed], draws.age[listed] = LISTED, loaded.ages_s[opened]
-    draws.is_recorded[listed] = state.jobs.was_begun[job]  # then the quick ones beside them have no records
-    draws.rerun[listed] = following[: len(opened)]
-    for name in "draw", "session", "generation":
-        getattr(draws, name)[listed] = table[name][opened]
-    state.occupy(listed, _workers_of(state, table["runner"][opened], loaded.draws, now))
-    if len(opened) > np.count_nonzero(is_short) - len(queued) or not is_short[whose[opened]].all():
-        families.adopt(state, listed, following[: len(opened)], best[whose[opened]])
-    fresh = draws.add(len(begun))
-    draws.phase[fresh], draws.job[fresh], draws.rollout[fresh] = QUEUED, job, begun
-    draws.group[fresh] = group_of[begun // state.jobs.per_shard[job]]
-    state.jobs.left[job] += len(rows) + len(fresh)
-    draws.queued.add(queued := np.concatenate([queued, fresh]))
-    if any(one.runs_shards for one in loaded.draws.runners.values()):
-        runs.adopt(state, job, table, listed, queued)
-    if is_scored.any():
-        _learn_scores(state, job, later := loaded.draws.take(where(is_scored)), group_of, 1)
-        _learn_lengths(state, job, lengths_of(later.array), group_of)
-        scores.tally_shards(
-            state, np.full(len(later.array), job), later.array["rollout"], later.score_matrix.ravel()
-        )
-
-
-def _workers_of(state: State, keys: Array, table: Draws, now: float) -> Array:
-    rows = state.worker_rows.rows_of(keys, state.workers.key)
-    if len(new := where(rows == 0)):
-        rows[new] = [state.worker_row(key, table.runners[key], now) for key in keys[new].tolist()]
-    return rows
-
-
-def _learn_scores(state: State, job: int, scored: Draws, group_of: Array, weight: float) -> None:
-    """From scored draws, each of which stands for so many."""
-    group = group_of[scored.array["rollout"] // state.jobs.per_shard[job]]
-    scores.tally(state, np.full(len(group), job), group, scored.score_matrix.ravel(), weight)
-
-
-def _learn_lengths(state: State, job: int, timed: Lengths, group_of: Array) -> None:
-    if len(timed):
-        state.jobs.sound_rollout[job] = timed["rollout"].min()
-        group = group_of[timed["rollout"] // state.jobs.per_shard[job]]
-        lengths.tally(state, state.groups.first[job] + group, timed["seconds"], timed["weight"])
 
 
 def suspend(state: State, job: int) -> None:

@@ -8,6 +8,7 @@ gets no more. When its members have ended, its lowest rollout is queued, and sta
 import numpy as np
 
 from clippool.model.changes import Loaded
+from clippool.model.runner_index import RunnerIndex
 from clippool.model.spans import spans
 from clippool.scheduler import decks, pace
 from clippool.scheduler.columns import NO_ROWS, Array, are_first, before, distinct, totals, where
@@ -202,10 +203,11 @@ def are_in_last_wave(state: State) -> Array:
 
 def split_off(loaded: Loaded, is_fresh: Array, per_shard: int) -> Array:
     """Takes from `is_fresh` the rollouts of shards that runs have begun, and returns them."""
-    table, keys = loaded.draws.array, [key for key, one in loaded.draws.runners.items() if one.runs_shards]
-    if per_shard == 1 or not keys:
+    table = loaded.draws.array
+    begun = table["rollout"].compress(RunnerIndex.of(loaded.draws.runners).run_shards(table["runner"]))
+    if per_shard == 1 or not len(begun):
         return NO_ROWS
-    shards = distinct(table["rollout"][np.isin(table["runner"], np.array(keys, np.uint64))] // per_shard)
+    shards = distinct(begun // per_shard)
     rollouts = (shards.astype(np.intp)[:, None] * per_shard + np.arange(per_shard)).ravel()
     rollouts = rollouts.compress(is_fresh.take(rollouts))
     is_fresh[rollouts] = False

@@ -12,7 +12,7 @@ which come less often as the fleet grows.
 |---|---|
 | What is kept | `tables`, `state`, and the rules in `invariants` |
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
-| Taking up a job, and taking over its draws | `loading`, `matching` |
+| Taking up a job, and taking over its draws | `loading`, `adopting`, `matching` |
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
 | Where a rollout belongs | `placing`, `piles`, `affinity`, `loads`, `preemption` |
 | How many run at once, and how often workers are heard | `pace`, `resting`, `limits`, `spending` |
@@ -26,6 +26,7 @@ which come less often as the fleet grows.
 
 import math
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 
 from clippool.model.amendments import JobPlace
 from clippool.model.backlog import Backlog
@@ -35,6 +36,7 @@ from clippool.model.spec import key_of
 from clippool.model.steering import Queue, Running
 from clippool.model.views import RunningRollout
 from clippool.scheduler import (
+    adopting,
     affinity,
     answering,
     backups,
@@ -84,12 +86,26 @@ class Scheduler:
         self._finish_at, self._plan_at = math.inf, now
         self._overdue_at = self._give_up_at = math.inf
         self._awaited: list[tuple[int, int]] = []
-        self._may_answer = False
+        self._described: list[adopting.Described] = []
+        self._may_answer = self._is_gathering = False
         self.judge = Judge(self._state, now)
         self._reviews = Reviews(self._state, self._silence, self.judge, now)
 
     def add(self, job: Loaded, now: float) -> None:
-        loading.add(self._state, job, now)
+        self._described.append(loading.add(self._state, job, now))
+        if not self._is_gathering:
+            self._adopt(now)
+
+    @contextmanager
+    def together(self, now: float) -> Iterator[None]:
+        self._is_gathering = True
+        yield
+        self._is_gathering = False
+        self._adopt(now)
+
+    def _adopt(self, now: float) -> None:
+        described, self._described = self._described, []
+        adopting.adopt(self._state, described, now)
         resting.review(self._state, now)
         self._dealer.shares.is_stale, self._turn_at = True, now
         self._sweep_at = min(self._sweep_at, self._swept_at + QUIET_S)  # it may be urgent

@@ -55,12 +55,13 @@ def tally_shards(state: State, jobs: Array, rollouts: Array, values: Array) -> N
             np.add.at(column, places, values**power)
 
 
-def tally(state: State, jobs: Array, groups: Array, values: Array, weight: float = 1.0) -> None:
+def tally(state: State, jobs: Array, groups: Array, values: Array, weight: Array | float = 1.0) -> None:
+    """Each value stands for so many."""
     moments, places, is_blank = state.moments, _places(state, jobs, groups), np.isnan(values)
     if is_blank.any():
-        np.add.at(moments.blanks, places[is_blank], float(weight))
+        np.add.at(moments.blanks, places, is_blank * weight)
         values = np.where(is_blank, 0, values)
-    np.add.at(moments.count, places, ~is_blank * float(weight))
+    np.add.at(moments.count, places, ~is_blank * weight)
     np.add.at(moments.total, places, values * weight)
     np.add.at(moments.squares, places, values * values * weight)
     if (is_other := (values != 0) & (values != 1)).any():

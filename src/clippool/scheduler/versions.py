@@ -11,6 +11,7 @@ import numpy as np
 
 from clippool.model.changes import Loaded
 from clippool.model.draws import Draws, Stage
+from clippool.model.runner_index import RunnerIndex
 from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.dealing import are_present, are_sound
 from clippool.scheduler.state import State
@@ -33,7 +34,11 @@ def load(state: State, job: int, loaded: Loaded) -> None:
 
 
 def _versions_in(draws: Draws, are_wanted: Array) -> frozenset[str]:
-    keys = distinct(draws.array["runner"].compress(are_wanted)).tolist() if draws.rows else ()
+    if not are_wanted.any():
+        return frozenset()
+    if len(versions := RunnerIndex.of(draws.runners).versions) == 1:
+        return versions - {""}
+    keys = distinct(draws.array["runner"].compress(are_wanted)).tolist()
     return frozenset(draws.runners[key].version for key in keys) - {""}
 
 

@@ -13,7 +13,7 @@ from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading
 from clippool.protocol.job import outcome
 from clippool.protocol.reports import drawn, drawn_cells, drawn_fold
-from clippool.scheduler import ending, loading, matching, silence
+from clippool.scheduler import adopting, ending, matching, silence
 from clippool.scheduler.journal import Journal
 from clippool.scheduler.scheduler import Scheduler
 from clippool.scheduler.tables import ALL_SAVED
@@ -113,7 +113,7 @@ def says_over_too_early(real, journal, now):
     )
 
 
-@planted(loading, "_workers_of", "living worker given up")
+@planted(adopting, "_workers_of", "living worker given up")
 def gives_a_new_leaders_workers_no_lease(real, state, *args):
     workers = real(state, *args)
     state.workers.listened_s[workers] = state.returned_s = -1000

@@ -1,7 +1,6 @@
 """How a replica answers a leader that fences and reads its jobs. Answers leave once the log is on disk."""
 
 import numpy as np
-from msgspec.structs import replace
 
 from clippool.model.draws import Draws
 from clippool.model.lengths import lengths_of
@@ -13,6 +12,7 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Message, Nothing
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.table import FIRST, HAS_SCORE
+from clippool.protocol.reports.names import distinct
 
 SAMPLED_SCORES, SAMPLED_SCORES_WITH_GOAL = 128, 32_768  # of one job
 MAX_EPOCH = 2**32 - 1
@@ -29,10 +29,9 @@ def on_claim(replica: Replica, claim: Claim, now: float) -> Claimed:
     taken = {key: one.promised for key, one in claimed.jobs.items() if one.outcome == Outcome.TAKEN}
     if taken and not claim.start:
         replica.out.records.append(Claim(claim.version, taken))
-    for held in claimed.jobs.values():
-        claimed.runners.update(held.others.runners)
-        claimed.runners.update(held.sample.runners)
-        held.others, held.sample = replace(held.others, runners={}), replace(held.sample, runners={})
+    if parts := [one for held in claimed.jobs.values() for one in (held.others, held.sample) if one.rows]:
+        keys = distinct(np.concatenate([one.array["runner"] for one in parts]))
+        claimed.runners = replica.state.runners.of(keys)
     return claimed
 
 
@@ -68,7 +67,7 @@ def _add_page(job: JobReplica, held: HeldDraws, first: int) -> None:
     numbers, most = first + first_scores.nonzero()[0], max(most * len(first_scores) // draws.rollouts, 1)
     held.lengths = lengths_of(draws.first_rows(numbers)).tobytes()
     numbers = numbers[:: max(-(-len(numbers) // most), 1)]
-    held.sample = draws.take(numbers, bytes([FIRST]) * len(numbers), with_text=False)
+    held.sample = draws.nameless(numbers, bytes([FIRST]) * len(numbers))
     held.next = end * (end < draws.rollouts)
 
 

@@ -5,7 +5,7 @@ and likewise each reading of a meter.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ from clippool.model.draws import (
 from clippool.model.lengths import LENGTH
 from clippool.model.note import Note
 from clippool.model.rollouts import Layout
+from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import key_of
 from clippool.protocol.draws.backlog import Flags
 from clippool.protocol.draws.batches import HEAD
@@ -44,15 +45,13 @@ def _flags(bitmap: bytes, count: int) -> Flags:
     return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=count).view(bool)
 
 
-def held_in(claimed: Claimed, key: int) -> HeldDraws | None:
-    """With its own runners."""
-
-    def named(draws: Draws) -> Draws:
-        keys = distinct(draws.array["runner"]).tolist() if draws.rows else []
-        return replace(draws, runners=dict(zip(keys, map(claimed.runners.__getitem__, keys), strict=True)))
-
-    held = claimed.jobs.get(key)
-    return held and replace(held, others=named(held.others), sample=named(held.sample))
+def held_in(claimed: Claimed, key: int, index: RunnerIndex | None = None) -> HeldDraws | None:
+    """With the runners of all those jobs, or with an `index` that has them."""
+    if not (held := claimed.jobs.get(key)):
+        return None
+    runners = claimed.runners if index is None else index
+    others, sample = (replace(one, runners=runners) for one in (held.others, held.sample))
+    return replace(held, others=others, sample=sample)
 
 
 def joined(pages: Sequence[HeldDraws]) -> HeldDraws:
@@ -75,7 +74,6 @@ class Reading:
         self._firsts = [_flags(one.first_scored, self._layout.rollouts) for one in held]
         self._agree = all(one.others.rows == held[0].others.rows for one in held)
         self._others = held[0].others if self._agree else merged(*(one.others for one in held))
-        self._open = self._others.array.compress(self._others.array["stage"] == int(Stage.GRANTED))
         self._ahead = [set[int]() for _ in held]  # by answer: the runners of the scores that it lacks
         self._note = add_up([one.note for one in held])
         self.unsure_meters = {  # each write has their readings, so that no score is saved without its cost
@@ -84,8 +82,14 @@ class Reading:
             if any(one.note.spent.get(meter) != reading for one in held)
         }
 
+    @property
+    def _open(self) -> DrawRows:
+        return self._others.array.compress(self._others.array["stage"] == int(Stage.GRANTED))
+
     def unsure(self) -> list[NDArray[np.uint32]]:
         """For each answer, the rollouts to fetch from its replica, since it has a row that another lacks."""
+        if self._agree and all(one.first_scored == self._held[0].first_scored for one in self._held):
+            return [np.zeros(0, "<u4")] * len(self._held)
         settled, found = np.logical_and.reduce(self._firsts), []
         has = [] if self._agree else [self._are_in(one.others.array) for one in self._held]
         are_left = ~np.logical_and.reduce(has)
@@ -133,11 +137,12 @@ class Reading:
             draws = draws.take((~are_scored).nonzero()[0])
         # A report that only some of them have may be missing at the seal.
         is_done |= np.logical_and.reduce([_flags(one.reported, len(is_done)) for one in self._held])
-        ages_s = _ages_in(draws, b"".join(map(self._believed, self._held, self._ahead)))
+        ages_s = _ages_in(draws, map(self._believed, self._held, self._ahead))
         # Only the workers of draws whose ages are doubted here may have been heard just now.
         is_doubting = any(self._ahead) and not np.array_equal(
-            np.isnan(ages_s), np.isnan(_ages_in(draws, b"".join(one.ages for one in self._held)))
+            np.isnan(ages_s), np.isnan(_ages_in(draws, [one.ages for one in self._held]))
         )
+        redone = RunnerIndex.of(draws.runners).named(name for one in self._redos for name in one.without)
         fullest = self._held[int(np.argmax(list(map(np.count_nonzero, self._firsts))))]
         return Loaded(
             job_token(key_of(entry.id), entry.nonce),
@@ -148,7 +153,7 @@ class Reading:
             self.generation,
             is_done,
             draws,
-            void_rows(draws.array, draws.runners, self._redos, self._layout.per_shard),
+            void_rows(draws.array, redone, self._redos, self._layout.per_shard),
             ages_s,
             fullest.sample,
             frozenset(kept_out(self._redos)),
@@ -160,14 +165,14 @@ class Reading:
         )
 
     def _believed(self, held: HeldDraws, ahead: set[int]) -> bytes:
-        return without(held.ages, self._open, np.fromiter(ahead, np.uint64))
+        return without(held.ages, self._open, np.fromiter(ahead, np.uint64)) if ahead else held.ages
 
 
-def _ages_in(draws: Draws, listed: bytes) -> NDArray[np.float32]:
-    ages_s, keys = np.full(len(draws.array), np.nan, np.float32), draw_keys(draws.array)
+def _ages_in(draws: Draws, lists: Iterable[bytes]) -> NDArray[np.float32]:
+    ages_s, keys = np.full(draws.count, np.nan, np.float32), draw_keys(rows := draws.array)
     if len(keys):
-        ages = np.frombuffer(listed, AGE)
-        places = keys.searchsorted(aged := draw_keys(ages)).clip(max=len(keys) - 1)
-        fit = (keys.take(places) == aged) & (draws.array["stage"].take(places) == Stage.GRANTED)
+        ages = np.frombuffer(b"".join(dict.fromkeys(lists)), AGE)  # replicas mostly agree
+        places = keys[:-1].searchsorted(aged := draw_keys(ages))
+        fit = (keys.take(places) == aged) & (rows["stage"][places] == int(Stage.GRANTED))
         np.fmax.at(ages_s, places.compress(fit), ages["seconds"].compress(fit))
     return ages_s

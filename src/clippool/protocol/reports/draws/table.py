@@ -203,9 +203,13 @@ class DrawTable:
             rows, scores, text, self._runners.of(np.sort(np.frombuffer(keys, np.uint64))), self.metrics
         )
 
+    def nameless(self, numbers: Numbers, parts: bytes) -> Draws:
+        """As `take`, with no text and no runners."""
+        rows, scores, text, _ = self._rows.gather(numbers.astype("<u4").tobytes(), parts, False, False)
+        return Draws(rows, scores, text, {}, self.metrics)
+
     def first_rows(self, numbers: Numbers) -> DrawRows:
-        parts = bytes([FIRST]) * len(numbers)
-        return np.frombuffer(self._rows.gather(numbers.astype("<u4").tobytes(), parts, False, False)[0], DRAW)
+        return self.nameless(numbers, bytes([FIRST]) * len(numbers)).array
 
     def shown(self, numbers: Numbers, *, with_text: bool = True) -> Draws:
         """For a reader, with the redos applied."""
@@ -332,11 +336,11 @@ class DrawTable:
         return are_scored
 
     def others(self, first_scores: Flags, first: int = 0) -> Draws:
-        """Every row of a leader's in those rollouts but those scores, with no text."""
+        """Every row of a leader's in those rollouts but those scores, with no text and no runners."""
         marks = self._marks()[first : first + len(first_scores)]
         numbers = ((marks >= HAS_LATER) | ((marks > 0) & ~first_scores)).nonzero()[0]
         parts = np.where(first_scores[numbers], LATER, FIRST | LATER).astype("u1").tobytes()
-        return self.take(first + numbers, parts, with_text=False)
+        return self.nameless(first + numbers, parts)
 
     def completion(self) -> Completion:
         """Of a table that has rows. Only rollouts with missing scores or void draws need a closer look."""
