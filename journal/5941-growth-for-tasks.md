@@ -21,3 +21,21 @@ The same 16 loads went in turn to new clusters of 3, of 12 and of 48. Each row i
 Clusters of three carried from 118,000 to 222,000, so the machines differ widely. Offering half as much changed nothing at 48, so overload is not the cause.
 
 **Second question.** What do the reducers of a larger cluster spend their time on? The first profiles were too large to fetch. Clusters of 3 and 12 with their loads take 60 cores.
+
+## What stands in the way
+
+On 20 other machines, a cluster of 3 carried 129,000 a second, and one of 12 carried 378,000, or 0.73 of linear. Each reducer was sampled for 30 s by a timer's signal, and its main thread was about 0.64 of a core in both.
+
+| µs of the reducers' main threads for a rollout | 3 nodes | 12 nodes |
+|---|---|---|
+| In all | 15.1 | 20.0 |
+| The scheduler's decisions | 3.4 | 3.7 |
+| Placing rows in replicas | 2.2 | 2.1 |
+| Reading frames from peers and workers, with the placing that follows | 2.5 | 3.9 |
+| TLS | 1.7 | 2.8 |
+| Making batches, with their repeats of unsaved rows | 0.6 | 1.5 |
+| Gates' turns | 1.4 | 2.0 |
+| Answers to workers | 1.3 | 1.7 |
+
+Some rows overlap. What is done for each rollout costs the same. What is done for each message grows, since a gate's workers belong to more leaders and a leader's jobs have more replicas, so each message carries less.
+No one cost has a third of the gap. Workers that dial their leader's node, and a task's jobs kept on few partitions, are the candidates. We built neither: each changes how a fault spreads, and three nodes already carry a lab.
