@@ -55,7 +55,10 @@ def ids_in(ranges: Ranges, shards: int, field: str) -> "NDArray[np.int64]":
     """In the order given, with any repeats. Raises `Invalid`, naming `field`, for ids outside the job."""
     import numpy as np  # kept out of the client's start-up
 
-    firsts, lasts, steps = np.array(checked_triples(ranges, shards, field), np.int64).reshape(-1, 3).T
+    if len(triples := checked_triples(ranges, shards, field)) == 1:  # as most groups are
+        first, last, step = triples[0]
+        return np.arange(first, last + 1, step, dtype=np.int64)
+    firsts, lasts, steps = np.array(triples, np.int64).reshape(-1, 3).T
     counts = (lasts - firsts) // steps + 1
     if counts.sum() > 2 * limits.MAX_SHARDS:
         raise Invalid(f"{field} names the same shards many times over")

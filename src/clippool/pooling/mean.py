@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.pooling.passes import weighed
-from clippool.pooling.reports import TINY, Floats
+from clippool.pooling.reports import TINY, Floats, count
 from clippool.pooling.survey import Survey
 
 
@@ -33,8 +33,9 @@ def _spread(kept: Floats, reports: int) -> Floats:
 def mean_size(survey: Survey, kept: Floats, size: Floats) -> Floats:
     """Of each group's shards. A report has as much say in it as it is believed, unless none there is."""
     groups, kept = survey.reports.groups, _spread(kept, len(size))
-    kept = kept + groups.each(groups.sum(kept) == 0)
-    return groups.sum(size * kept) / groups.sum(kept)
+    if count((believed := groups.sum(kept)) == 0):
+        believed = groups.sum(kept := kept + groups.each(believed == 0))
+    return groups.sum(size * kept) / believed
 
 
 def mean_of(

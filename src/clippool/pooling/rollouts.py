@@ -169,8 +169,13 @@ class Rollouts:
 
     def believed_from_others(self, side: int) -> float:
         """The same, from the mean of its report's other scores."""
+        return HEADROOM * largest(self._farthest_from_others, WITNESSES - side)
+
+    @cached_property
+    def _farthest_from_others(self) -> Floats:
+        """In ascending order."""
         n = self.reports.n
-        return HEADROOM * largest(ordered(self.farthest * n / np.maximum(n - 1, 1)), WITNESSES - side)
+        return ordered(self.farthest * n / np.maximum(n - 1, 1))
 
     def range_seen(self, among: Mask) -> Range:
         """The range of these reports' means and single scores, as far as the latter are believed."""

@@ -77,6 +77,9 @@ class StandIns:
     @cached_property
     def _is_timed(self) -> Mask:
         """Which reports have several scores and a length for each. One more False is for the report -1."""
+        return self.once("is timed", self._find_timed)
+
+    def _find_timed(self) -> Mask:
         rollouts, slots = self.rollouts, self.rollouts.slots
         untimed = slots.report.compress(np.isnan(rollouts.draws.slot_seconds[slots.scored]))
         timed = slots.sizes - rollouts.sum(untimed, None)

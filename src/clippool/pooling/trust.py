@@ -48,6 +48,7 @@ class Judge:
         self.survey, self.reports = survey, survey.reports
         self.absurd, self.sharp = proof(survey)
         self._farthest: dict[int, Floats] = {}
+        self._suite_fences, self._medians = dict[int, float](), dict[int, Floats]()  # by side
         self.liars = [0, 0, 0]
         if survey.workers_vote:
             self.nearest = -self.reports.worker_max(-survey.distance, -HUGE)
@@ -129,6 +130,11 @@ class Judge:
 
     def suite_fence(self, side: int) -> float:
         """For a report that proves to lie in a suite, any workers are witnesses."""
+        if side not in self._suite_fences:
+            self._suite_fences[side] = self._suite_fence(side)
+        return self._suite_fences[side]
+
+    def _suite_fence(self, side: int) -> float:
         survey, groups, farthest = self.survey, self.reports.groups, self.farthest(side)
         ascending = ordered(farthest if groups.several else farthest * self.reports.workers.named)
         second, third = (largest(ascending, rank - side) + side * survey.drift for rank in (2, WITNESSES))
@@ -154,10 +160,12 @@ class Judge:
 
     def medians(self, side: int) -> Floats:
         """Of each group's distances."""
-        counts = self.reports.groups.counts
-        ranks = counts // 2 + 1 - side
-        found = self._distances_by_group.take(counts.cumsum() - ranks, mode="clip")
-        return np.where(ranks < 1, HUGE, found * (ranks <= counts))
+        if side not in self._medians:
+            counts = self.reports.groups.counts
+            ranks = counts // 2 + 1 - side
+            found = self._distances_by_group.take(counts.cumsum() - ranks, mode="clip")
+            self._medians[side] = np.where(ranks < 1, HUGE, found * (ranks <= counts))
+        return self._medians[side]
 
     def in_far_groups(self, side: int) -> Floats:
         """How many of each worker's reports are usual for a far group, less how many are not."""
