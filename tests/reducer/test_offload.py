@@ -5,6 +5,7 @@ import hashlib
 import os
 import pickle
 import sys
+import threading
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from clippool.protocol.job import costs
 from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.reports.values import Entry, Reports, row_dtype
 from clippool.reducer.handover import SHARE_FROM_BYTES, contents_of, room_for
+from clippool.server.affinity import FOLLOWERS
 from clippool.server.offload import offload
 from clippool.server.peeking import figures_of
 
@@ -51,6 +53,11 @@ def test_gathered_bytes_reach_the_helper_without_a_copy_in_the_reducer(caplog):
     assert offloaded(costs.Heavy(Reports.digest, reports)) == reports.digest() == expected
     del reports
     assert not caplog.text and len(os.listdir("/proc/self/fd")) <= open_before
+
+
+def test_only_crowded_work_keeps_to_the_loops_core():
+    assert offloaded(costs.Crowded(threading.current_thread)).name.startswith(FOLLOWERS)
+    assert not offloaded(threading.current_thread).name.startswith(FOLLOWERS)
 
 
 def test_only_heavy_work_leaves_the_reducer():

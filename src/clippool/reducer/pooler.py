@@ -27,6 +27,7 @@ from clippool.reducer.tasks import Tasks
 SHARE, MIN_TURN_S, MAX_TURN_S = 1 / 2, 0.005, 0.015
 PAUSED_PASSES, MAX_PAUSE_S = 6, 0.003  # of the loop, between two turns
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
+MIN_CROWD = 4  # with more sealed jobs, a thread that pools keeps to the loop's core. See journal/5820
 MAX_PASSED_SOURCES = 20_000
 # A reducer offers at most this often, and only while so many of its siblings' jobs are sealed.
 OFFER_EVERY_S, MIN_OTHERS = 0.005, 2
@@ -175,6 +176,8 @@ class Pooler:
             work = costs.pooling_work(spec, _weight(sealed), conclude, sealed, now_ms)
             if isinstance(work, costs.Heavy):
                 work = costs.Heavy(conclude, await self._ports.offload(partial(_lean, sealed)), now_ms)
+            elif len(self._state.burst) > MIN_CROWD:
+                work = costs.Crowded(work)
             return await self._ports.offload(work)
         except Exception as error:
             return error

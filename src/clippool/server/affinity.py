@@ -17,7 +17,11 @@ from contextlib import suppress
 
 from clippool.protocol.timing import SLOW_TICK_S
 
-FOLLOWERS = "log", "archive-write"  # the threads that work for every job, by the start of their names
+FOLLOWERS = (
+    "log",
+    "archive-write",
+    "pooling",
+)  # the threads that share its core, by their names' start
 MIN_BUSY_SHARE = 0.4  # below this, the kernel may have put several reducers on one core
 MAX_WAITED_SHARE = 0.3  # for the core. Its followers cause about half as much
 SPARE_CORES = 2  # with so many for each reducer, its threads disturb nobody

@@ -25,7 +25,7 @@ from typing import IO, TypeVar, cast
 from clippool import __version__
 from clippool.model import cgroups
 from clippool.model.errors import Overloaded, Unavailable
-from clippool.protocol.job.costs import Heavy
+from clippool.protocol.job.costs import Crowded, Heavy
 
 MAX_INLINE_BODY_BYTES = 2**18
 NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core
@@ -34,6 +34,7 @@ MAX_STARVED_S = 2.0  # after this, work that has mostly waited for an idle core 
 MOST_KILLABLE = "1000"  # so a machine that runs out of memory kills it, and not a reducer
 _CHILD_ERRORS = OSError, EOFError, pickle.UnpicklingError
 _SPARE_THREAD = ThreadPoolExecutor(1)  # so that such work holds none of the threads that close jobs
+_FOLLOWING_THREAD = ThreadPoolExecutor(1, "pooling")  # one of `affinity.FOLLOWERS`
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -41,7 +42,8 @@ logger = logging.getLogger(__name__)
 
 def offload(work: Callable[[], T], /) -> Awaitable[T]:
     run = partial(_in_process, work) if isinstance(work, Heavy) else work
-    return asyncio.get_running_loop().run_in_executor(None, run)
+    threads = _FOLLOWING_THREAD if isinstance(work, Crowded) else None
+    return asyncio.get_running_loop().run_in_executor(threads, run)
 
 
 async def work_on(body: bytes, work: Callable[[], T]) -> T:

@@ -25,6 +25,10 @@ class Heavy(partial[T]):
     """Work that is large enough to run in another process. It and its result can be pickled."""
 
 
+class Crowded(partial[T]):
+    """Work for a thread, while other reducers are likely to need every other core."""
+
+
 def weight(spec: Spec, reports: int, size_bytes: int) -> int:
     """How many plain reports take as long to pool. With no task, only their size shows their draws."""
     metrics = len(spec.metrics or ()) or 1
