@@ -104,6 +104,12 @@ class Fleet(Agents):
         self.workers.append(Loader(self, len(self.workers), slots, form or self.form, has))
         return self.workers[-1]
 
+    def prove(self):
+        """Compares the workers in a job with no affinity, so that none wants peers for a while."""
+        draw, self.draw = self.draw, lambda *_: (1.0, 1.0)
+        self.finish(self.submit(60 * sum(one.slots for one in self.workers) // self.workers[0].slots, 2))
+        self.draw = draw
+
     def spec_of(self, id):
         return next(job.spec for job in self.jobs.values() if job.id == id)
 

@@ -39,8 +39,10 @@ def holders(world, affinity):
 )
 def test_a_sweep_loads_most_checkpoints_once_and_keeps_to_its_ideal(sweep):
     figures = sweep.run(1, is_checked=True)
+    for_peers = 2 if sweep.spread > 1 else 0  # its long queue pays for more comparisons
     processes = 1 if sweep.form == "rollout" else sweep.slots
-    assert figures.loads / processes <= sweep.checkpoints + 2 * sweep.workers and figures.time < 1.25
+    assert figures.loads / processes <= sweep.checkpoints + 2 * sweep.workers + for_peers
+    assert figures.time < 1.25
     assert not figures.accused
 
 
@@ -64,6 +66,7 @@ def test_copies_bring_as_many_workers_to_each_affinity():
 
 def test_a_new_leader_hears_what_each_worker_holds():
     world = fleet_of(3, steady(1))
+    world.prove()
     jobs = [world.of_model(model, 40) for model in "abc"]
     world.run(15)
     world.new_leader(load_after_s=1)

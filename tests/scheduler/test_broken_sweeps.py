@@ -5,7 +5,7 @@ import pytest
 from tests.scheduler.sweeps import Fleet, scores_in
 
 
-def sweep_of(is_broken, models=12, on=range(3)):
+def sweep_of(is_broken, models=12, on=range(3), is_proven=False):
     """`is_broken(model, benchmark)` may change with time. A load takes 5 s, and so does a job."""
 
     def draw(worker, *_):
@@ -14,6 +14,8 @@ def sweep_of(is_broken, models=12, on=range(3)):
 
     world = Fleet([8] * 3, "rollout", draw, turn_s=0.1)
     world.run(3)
+    if is_proven:
+        world.prove()
     jobs = {
         (model, at): world.of_model(f"m{model}", 10, 4, labels={"1": str(model), "2": str(at)})
         for model in range(models)
@@ -46,7 +48,7 @@ def test_a_checkpoint_that_is_repaired_is_run_while_others_still_wait():
 
 def test_an_outage_that_is_shorter_than_a_load_costs_none():
     outage = []
-    world, _ = sweep_of(lambda *_: bool(outage), models=6)
+    world, _ = sweep_of(lambda *_: bool(outage), models=6, is_proven=True)
     world.run(7)
     outage.append(True)
     world.run(2)

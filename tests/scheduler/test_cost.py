@@ -81,7 +81,7 @@ def test_a_scheduler_is_small_before_its_work_and_after():
     tracemalloc.start()
     try:
         made = [Scheduler(1, 0) for _ in range(20)]
-        assert held_bytes() < 60_000 * len(made)
+        assert held_bytes() < 63_000 * len(made)
         del made
         world = World(steady(0.5), is_checked=False, turn_s=0.1)
         workers = world.fleet(10, 200)
@@ -98,6 +98,6 @@ def test_a_scheduler_is_small_before_its_work_and_after():
         held = held_bytes()
         del world, workers, worker
         cached = held_bytes()  # such as the small blocks that numpy keeps once they are freed
-        assert held - cached < 80_000 and cached < 50_000
+        assert held - cached < 84_000 and cached < 50_000
     finally:
         tracemalloc.stop()

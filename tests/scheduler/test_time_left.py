@@ -138,6 +138,11 @@ def test_with_heavy_tails_a_time_that_is_given_is_seldom_wrong(lengths):
 
 
 def in_a_sweep(world):
+    world.finish(submit(world, 600, 1))  # so that its workers have been compared
+    return in_a_new_fleets_sweep(world)
+
+
+def in_a_new_fleets_sweep(world):
     return [submit(world, 120, affinity=f"checkpoint-{at // 2}") for at in range(12)][1]
 
 
@@ -159,6 +164,11 @@ def among_all_sizes(world):
 def test_affinities_rates_and_mixed_sizes_get_a_right_time(load):
     is_given, is_right, ratios = record(load, "even", 0)
     assert is_given.mean() >= 0.5 and is_right[is_given].all() and 0.8 < np.nanmedian(ratios) < 1.25
+
+
+def test_a_job_that_may_wait_for_its_workers_to_be_compared_is_given_no_wrong_time():
+    is_given, is_right, _ = record(in_a_new_fleets_sweep, "even", 0)
+    assert is_right[is_given].all()
 
 
 def test_a_job_with_no_worker_or_under_a_closed_limit_is_given_no_time():

@@ -3,7 +3,8 @@
 A *claim* is the jobs of one affinity. A worker *serves* its claim while that has work for it. One that does
 not is *free*, and takes the claim that comes first by the rules of `shares`, among those that are *worth* a
 load: a claim that nobody serves, or one whose queue will outlast the load. So a sweep loads each checkpoint
-once, and shares only its last ones.
+once, and shares only its last ones. A claim comes first, and is worth a load, while it *lacks peers* for a
+worker that `vetting` wants compared. Those that do must be a minority, or else there must be five workers.
 
 A worker leaves a claim that it serves only for one that is worth a load, and that
 
@@ -23,12 +24,16 @@ from clippool.scheduler.columns import Array, are_first, distinct, totals, where
 from clippool.scheduler.dealing import MISSED_S, are_present, sound_workers
 from clippool.scheduler.shares import SMALLER
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, OPEN
+from clippool.scheduler.tables import ACTIVE, MIN_WORKERS, OPEN
 from clippool.wire.fleet import Do
 
 TENURE, MIN_TURN_S = 10, 30.0
 GRACE_S = 3.0  # an idle worker waits for a claim that is held up for so long, and for a load's time
 ARRIVING_S, MAX_ARRIVING_S = 1.0, 10.0  # no claim is shared while more may be on their way, as in a sweep
+MAX_PEERS = 5  # so that two broken workers are outvoted
+MIN_SHARED = 4 * MIN_WORKERS  # draws that a claim must have left, if peers are to come for them
+KEPT_DRAWS = 100 * MIN_WORKERS  # for them
+PEER_LOADS = 2  # for so long are those waited for that are on their way
 MAX_MOVES = 256  # of each sort, in one plan
 PAUSE_S_PER_MOVE = 1e-3
 LATE_LOADS, MIN_LATE_S, FIRST_LATE_S = 10, 60.0, 1800.0  # a load is given up after so many usual ones
@@ -71,6 +76,7 @@ class _Plan:
         self._may_share = (
             totals(self.claim, (ages_s > MAX_ARRIVING_S) | (ages_s.min() > ARRIVING_S), size) > 0
         )
+        self._has_time = totals(self.claim, ages_s > loads.PATIENCE * jobs.deadline_s.take(own), size) == 0
         self._sizes = totals(self.claim, jobs.size.take(own), size)
         self._views, self._serves = self._look(supply), np.zeros(workers.capacity, bool)
         owners, is_plain = len(state.eligibility.owners) + 1, (jobs.affinity == 0) & (jobs.stage == ACTIVE)
@@ -87,7 +93,19 @@ class _Plan:
         loading_s = (state.load_s - (now - workers.cold_at).clip(0)).clip(0) * workers.is_cold
         self._loading_s = np.full(size, state.load_s)  # until the first of its servers is warm
         np.minimum.at(self._loading_s, self._held[counts], loading_s[counts])
+        self._wanting, self._able = totals(self._held, counts & workers.wants_peers, size), np.zeros(size)
+        np.maximum.at(self._able, self.claim, sound_workers(state).take(own))
         self.moves = 0
+
+    def _peers(self) -> Array:
+        """By claim: how many workers it needs for comparisons."""
+        counts: Array = np.minimum(2 * self._wanting + 1, self._able.clip(max=MAX_PEERS))
+        return counts * (counts >= MIN_WORKERS)
+
+    def _lack_peers(self, view: _View) -> Array:
+        """By claim."""
+        flags: Array = (self._servers < self._peers()) & (view.left >= MIN_SHARED) & view.is_ready
+        return flags
 
     def _look(self, supply: Array) -> list[_View]:
         """A slow worker takes only what no sound one may."""
@@ -133,7 +151,7 @@ class _Plan:
         lasts_s = self._loading_s + state.draw_s * (view.left - slots) / np.maximum(slots, 1)
         is_queued = self._may_share & (view.wanted > slots) & (lasts_s + idle_s >= state.load_s)
         flags: Array = view.is_ready & ((self._servers < view.copies) | is_queued)
-        return flags
+        return flags | self._lack_peers(view)
 
     def _first(self, view: _View, own: Array) -> int:
         """Of these claims."""
@@ -141,6 +159,8 @@ class _Plan:
         own = own.compress(holds == holds.min())
         own = own.compress(view.owner.take(own) == view.owner[own[view.accepted_ms.take(own).argmin()]])
         own = own.compress(view.priority.take(own) == view.priority.take(own).max())
+        if len(vetting := own.compress(self._lack_peers(view).take(own))):
+            return int(vetting[self._servers.take(vetting).argmax()])
         if not len(unserved := own.compress(self._servers.take(own) < view.copies.take(own))):
             return int(own[(view.left.take(own) / self._slots.take(own)).argmax()])
         oldest = unserved[view.accepted_ms.take(unserved).argmin()]
@@ -157,6 +177,40 @@ class _Plan:
                 self._place_free(view, own.compress((workers.busy.take(own) == 0) == is_idle))
         for view in self._views:
             self._move_servers(view)
+        self._gather_peers()
+
+    def _gather_peers(self) -> None:
+        """A worker keeps the last of its claim's draws until its peers have come, and have loaded it."""
+        state, workers, now, size = self.state, self.state.workers, self._now, len(self._servers)
+        held = placing.places_in(self.keys, workers.affinity)
+        is_there = workers.is_placed & ~workers.is_switching & (workers.leaves_for == 0)
+        is_there &= (peers := self._peers()).take(held) > 0
+        is_new = is_there & (totals(held, is_there, size).take(held) >= MIN_WORKERS)
+        is_new &= workers.shared != workers.affinity
+        workers.shared[is_new], workers.shared_at[is_new] = workers.affinity[is_new], now
+        workers.tries[is_new] += 1
+        state.accounts.shares[workers.account[is_new]] += 1
+        warm = totals(held, is_there & ~workers.is_cold, size)
+        is_there &= ~workers.is_cold | (workers.busy > 0)  # its first grants begin its load
+        since = np.where(workers.is_cold, now, np.maximum(workers.warm_at, workers.shared_at))
+        for view in self._views:
+            lacks, own = self._lack_peers(view), view.workers
+            others = totals(view.owner, self._servers * ~lacks, len(self._holds)).take(view.owner)
+            waits = (warm < peers) & (self._servers + others * lacks >= peers) & (view.waiting <= KEPT_DRAWS)
+            wait_s = (waits & self._has_time) * (TENURE * lacks + PEER_LOADS) * state.load_s
+            until = since.take(own) + wait_s.take(held.take(own))
+            workers.is_switching[own.compress(is_there.take(own) & (now < until))] = True
+
+    def _are_early(self, view: _View, own: Array) -> Array:
+        """Peers leave together, once their last draws have shown whether they must stay peers."""
+        jobs, workers = self.state.jobs, self.state.workers
+        shared = workers.affinity.compress(workers.wants_peers & (workers.shared == workers.affinity))
+        is_open = (jobs.affinity > 0) & (jobs.stage == ACTIVE) & ~jobs.is_over
+        is_open &= (jobs.left > 0) | (jobs.weighed != jobs.serial)
+        if view.is_ready.any():
+            is_open &= jobs.priority >= view.priority[view.is_ready].max()
+        flags: Array = np.isin(workers.affinity.take(own), np.intersect1d(shared, jobs.affinity[is_open]))
+        return flags & (view.waiting == 0).take(self._held.take(own))
 
     def _place_free(self, view: _View, own: Array) -> None:
         state, workers, now = self.state, self.state.workers, self._now
@@ -165,8 +219,19 @@ class _Plan:
         idle_s = (now - np.maximum(workers.fed_at, workers.joined_at).take(own)) * (
             workers.busy.take(own) == 0
         )
-        order = np.lexsort((-idle_s, workers.busy.take(own), workers.leaves_for.take(own) == 0))[:MAX_MOVES]
-        for worker, waited_s in zip(own[order].tolist(), idle_s[order].tolist(), strict=True):
+        is_early = self._are_early(view, own) & (idle_s < state.load_s)
+        workers.is_placed[own.compress(is_early)] = True
+        own, idle_s = own.compress(~is_early), idle_s.compress(~is_early)
+        keys = (
+            -idle_s,
+            ~workers.wants_peers.take(own),
+            workers.busy.take(own),
+            workers.leaves_for.take(own) == 0,
+        )
+        order = np.lexsort(keys)[:MAX_MOVES]
+        for at, (worker, waited_s) in enumerate(
+            zip(own[order].tolist(), idle_s[order].tolist(), strict=True)
+        ):
             is_worth, held = self._are_worth(view, waited_s), self._held.item(worker)
             if bound := workers.leaves_for[worker]:
                 if is_worth[claim := placing.places_in(self.keys, bound).item()]:
@@ -174,6 +239,11 @@ class _Plan:
                 else:
                     workers.leaves_for[worker] = 0
                 continue
+            if workers.wants_peers[worker] and len(order) - at < MAX_PEERS:  # too few to begin anew
+                is_shared = (self._peers() > 0) & (self._servers >= MIN_WORKERS - 1) & view.is_ready
+                is_shared &= (self._loading_s >= state.load_s) & (view.left >= MIN_SHARED)
+                if (is_shared := is_shared & (view.priority >= view.priority[is_worth].max(initial=0))).any():
+                    is_worth = is_shared | self._lack_peers(view)
             if not is_worth.any():
                 return
             is_worth[held] &= workers.shuns_until[worker] < now
@@ -211,6 +281,9 @@ class _Plan:
         stayed_s = np.where(workers.is_cold.take(own), 0, self._now - workers.warm_at.take(own))
         is_spare = (self._servers.take(held) > view.copies.take(held)) & (stayed_s > TENURE * state.load_s)
         is_spare &= (lead == 0) & (self._servers[claim] == 0)
+        if self._lack_peers(view)[claim]:
+            is_spare = (lead == 0) & (stayed_s > TENURE * state.load_s)
+        is_spare &= self._servers.take(held) != self._peers().take(held)
         is_unfair = self._holds.take(view.owner.take(held)) - slots >= holds + slots
         is_unfair |= (holds == 0) & (stayed_s > max(TENURE * (state.load_s + state.draw_s), MIN_TURN_S))
         if not len(at := where(np.where(is_same, (lead > 0) | is_spare, is_unfair))):
@@ -229,6 +302,7 @@ class _Plan:
         self._holds[view.owner[claim]] += workers.slots[worker]
         self._slots[claim] += workers.slots[worker]
         self._servers[claim] += 1
+        self._wanting[claim] += workers.wants_peers[worker]
         self.moves += 1
 
 

@@ -87,7 +87,8 @@ def hold_back(state: State, now: float) -> None:
     usual_s += (workers.last_s.take(own) - usual_s) * news / np.maximum(np.minimum(scored, news + MEMORY), 1)
     is_instant = (lengths_s * _per_shard(state, own) < INSTANT_S) & ((scored > 0) | is_shown)
     if len(own) < 2:
-        is_fast = is_instant & (now < workers.joined_at[own] + ALONE_S)
+        are_loading = (workers.is_cold & (workers.busy > 0) & are_sound(state)).any()
+        is_fast = is_instant & ((now < workers.joined_at[own] + ALONE_S) | is_shown & are_loading)
     elif np.ptp(placing.circles(state).take(own)):
         is_fast = _are_fast_in_circles(state, own, np.where(scored > 0, usual_s, np.inf), is_instant)
         state.accounts.is_hasty[workers.account[own[~is_fast & (scored > 0)]]] = False

@@ -4,7 +4,8 @@ A result cannot be changed, so a job whose rollouts have all ended is *held* whi
 
 - while a conviction is on its way to the job's replicas;
 - while one of its workers is a *suspect*. That one is then *checked*, as `checks` says;
-- while the fleet is new, or more of it looks wrong than chance explains, if other jobs bring more evidence.
+- while the fleet is new, or more of it looks wrong than chance explains, if other jobs bring more evidence;
+- while a worker that ran it alone, for its affinity, has yet to be compared with others, as `vetting` says.
 
 No job is held past half of its deadline.
 """
@@ -17,7 +18,7 @@ import numpy as np
 from clippool.model.fleet import Subject, Verdict
 from clippool.model.scopes import is_local, owner_in, team_in
 from clippool.model.spec import Spec
-from clippool.scheduler import evidence, hasty, placing, ranks
+from clippool.scheduler import evidence, hasty, placing, ranks, vetting
 from clippool.scheduler.checks import BUDGET, MIN_SHIFT, RECORD_UNITS, Checks, are_suspects, level, worker_of
 from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.dealing import MISSED_S, are_present
@@ -109,7 +110,7 @@ class Judge:
         return (b"", 0) if stored == self._stored else (accounts.packed(shards, failures), accounts.count)
 
     def restore(self, packed: bytes, now: float) -> None:
-        self._state.accounts.restore(packed, self._state.jobs.pages)
+        self._state.accounts.restore(packed, self._state.jobs.pages, now)
         for subject in self._state.eligibility.verdicts.keys() & self._state.accounts.rows.keys():
             self._state.accounts.clear(self._state.accounts.rows[subject])
 
@@ -155,6 +156,9 @@ class Judge:
         is_held = self.checks.hold(may_wait, has_work, now) | self._was_paused
         if (has_ended & has_work).any():
             is_held |= has_work & self._lack_evidence()
+        if is_reviewed or state.has_affinities:
+            vetting.review(state, now)
+            is_held |= vetting.are_waiting(state)
         if now < state.began_at + MISSED_S and np.count_nonzero(state.accounts.units) >= MIN_WORKERS:
             # An earlier leader may have held it, for workers that have yet to call.
             is_held |= jobs.was_begun & ((jobs.scored_at < state.began_at) | are_suspects(state).any())

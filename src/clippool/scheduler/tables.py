@@ -206,6 +206,12 @@ class WorkerTable(Table):
     is_switching = column(bool)
     next_job = column(np.intp)  # for which it is
     shuns_until = column(np.float64, -math.inf)  # its affinity, whose load was given up
+    wants_peers = column(bool, True)  # these six are as in `vetting`
+    due_at = column(np.float64, math.inf)  # since when it has, while it had work
+    is_awaited = column(bool)  # by the jobs that it has run
+    shared = column(np.uint64)  # the last affinity at which it had peers
+    shared_at = column(np.float64, -math.inf)
+    tries = column(np.intp)  # how many it has shared since it was last compared
     loads_first = column(bool)  # these six are as in `loads`
     is_cold = column(bool)
     is_load_seen = column(bool)  # from its start
