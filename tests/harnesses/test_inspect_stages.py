@@ -228,10 +228,11 @@ def later_epoch_fails(form, is_wrapped):
 @pytest.mark.parametrize(
     ("form", "is_wrapped", "second_epoch", "expected"),
     [
-        ("RolloutFunction", False, "3600", ("SCORED", (1,))),
-        ("ShardFunction", False, "3600", ("SCORED", (1,))),
+        ("RolloutFunction", False, "3600", ("SCORED TIMEOUT", (1,))),
+        ("ShardFunction", False, "3600", ("SCORED TIMEOUT", (1,))),
         ("RolloutFunction", True, "3600", ("LOST TIMEOUT", ())),
-        ("RolloutFunction", True, "raises", ("SCORED", (1,))),
+        ("RolloutFunction", True, "raises", ("SCORED ERROR", (1,))),
+        ("ShardFunction", False, "raises", ("SCORED ERROR", (1,))),
     ],
 )
 def test_a_later_epochs_failure_does_not_replace_a_pass_that_max_would_keep(
@@ -358,6 +359,8 @@ def test_a_worker_knows_its_jobs_score_for_an_epochs_error(client, name, start, 
         "epoch raises", client, name, start, tmp_path, score_on_error=0, rollout_timeout_s=None
     )
     assert (result.plain_mean, result.redrawn) == (1, {})
+    [error] = result.errors.commonest
+    assert error.error.startswith("an epoch failed: ") and not result.errors.declared
 
 
 def test_ctrl_c_ends_a_run_in_progress_as_it_ends_any_program(name, start, tmp_path):

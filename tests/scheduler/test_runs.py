@@ -5,7 +5,13 @@ from random import Random
 
 import pytest
 
+from clippool.model.causes import Cause
+from clippool.protocol.reports.failed_draws import logs_in
 from clippool.scheduler import runs
+from clippool.wire.fleet import Brief, Happened
+from clippool.worker.block import Block
+from clippool.worker.draw import Draw
+from clippool.worker.messages import Ended, Grant
 from tests.scheduler.agents import FORMS, LATER, Agents, except_first, losses_of
 from tests.scheduler.scripts import result_of
 from tests.scheduler.test_first_draws import fleet, steady
@@ -214,3 +220,29 @@ def test_a_list_that_dies_alone_has_crashed_in_all_of_its_rollouts(rerun_by):
     world.after(6, world.join, 1, rerun_by)
     world.finish()
     assert result_of(job).redrawn == losses_of(job) == {"crashed": 3}
+
+
+@pytest.mark.parametrize("form", ["rollout", "list"])
+@pytest.mark.parametrize("cause", [Cause.ERROR, Cause.TIMEOUT])
+def test_a_draw_that_scores_though_a_part_of_it_failed_is_listed_and_not_declared(form, cause):
+    ends = [
+        Ended(0, 0, Happened.SCORED, [0.75], cause, "an epoch failed"),
+        Ended(0, 0, Happened.FAILED, [], Cause.ERROR, "all failed"),
+        1,
+        0.25,
+    ]
+    world = Agents([2], form, lambda _, shard, *__: (ends[shard], 1))
+    job = world.submit(4, 1, score_on_error=0, score_on_timeout=0)
+    world.finish()
+    result, [draw] = result_of(job), logs_in(job.spec, job.draws().between(0, 1), 1).draws
+    assert (result.plain_mean, result.coverage, result.redrawn) == (0.5, 1, {})
+    assert (result.errors.draws, result.errors.declared) == (2, {"error": 1})
+    assert [one.error for one in result.errors.commonest] == ["an epoch failed", "all failed"]
+    assert (draw.cause, draw.declared) == (cause.name.lower(), False)
+
+
+def test_a_block_keeps_the_score_of_a_rollout_of_which_a_part_failed():
+    brief = Brief("job", seed=0, per_shard=1, params=b"null", rollouts=2, on_error={"": 0})
+    block = Block(Draw(Grant(1, 1, 0, 0, 0, 0, None), brief, "task", 1, 0), brief)
+    block.hear(Ended(0, 0, Happened.SCORED, [1], Cause.ERROR, "an epoch failed"))
+    assert block.hear(Ended(0, 0, Happened.FAILED, [], Cause.ERROR, "all failed")).scores == [0.5]

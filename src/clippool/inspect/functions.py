@@ -325,9 +325,15 @@ class _Rollouts(_Suite):
 def _scores_of(plan: Plan, epochs: list[Epoch], stages: Stages) -> Scores:
     scores = plan.scores(epochs) if all(one.numbers for one in epochs) else None
     if scores is None or (plan.rules.metrics[0] not in scores and plan.is_faulty(epochs, scores)):
-        if stages.on_error and (scores := plan.scores_with(stages.on_error, epochs)):
+        if scores := _scores_despite_errors(plan, epochs, stages):
             return scores
         raise_for([*filter(plan.has_failed, epochs)], first_error(epochs) or "the sample has no score")
+    return scores
+
+
+def _scores_despite_errors(plan: Plan, epochs: list[Epoch], stages: Stages) -> Scores:
+    if scores := plan.scores_with(stages.on_error, epochs) if stages.on_error else {}:
+        stages.note_failed_part(f"an epoch failed: {first_error([*filter(plan.has_failed, epochs)])}")
     return scores
 
 
@@ -400,8 +406,8 @@ class ShardFunction(_Suite, TellsStages):
             is_whole = len(epochs) == len(runs) or log.status == "success"
             scores.append(plan.scores(epochs) if epochs and is_whole else {})
         is_one_rollout = len(scores) == 1 and not plan.is_uneven  # no other gets a declared score
-        if stages.on_error and is_one_rollout and is_whole and not any(scores):
-            scores = [plan.scores_with(stages.on_error, epochs)]
+        if is_one_rollout and is_whole and not any(scores):
+            scores = [_scores_despite_errors(plan, epochs, stages)]
         if not any(scores):
             errors = [log.error and log.error.message, *(one.error for one in ended.values())]
             raise_for(

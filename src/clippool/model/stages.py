@@ -19,6 +19,9 @@ class Stages:
     def note_scores_so_far(self, scores: Any) -> None:
         """A time-out from now on gives these, if there are any, in place of the declared ones."""
 
+    def note_failed_part(self, error: str) -> None:
+        """It will give scores though a part of it, as an epoch, has raised this. The job lists the error."""
+
     def note_set_up(self) -> None:
         """What follows earns no declared score if it fails. All such work has one limit, plus `cleanup_s`."""
 
@@ -39,7 +42,7 @@ def of_caller() -> Stages:
     vars(stages).update(
         on_error=caller.on_error, on_timeout=caller.on_timeout, note_scores_so_far=caller.note_scores_so_far
     )
-    vars(stages).update(note_spent=caller.note_spent)
+    vars(stages).update(note_spent=caller.note_spent, note_failed_part=caller.note_failed_part)
     return stages
 
 

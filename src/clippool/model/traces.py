@@ -1,7 +1,8 @@
 """What a job's failed draws left behind, as its team reads it.
 
-A draw has *failed* if it raised an error, ran past its time limit or crashed. Its *trace* is its error on one
-line, its traceback, and the end of its output.
+A draw has *failed* if it raised an error, ran past its time limit or crashed. So has one that gave scores
+though a part of it did, as an epoch under Inspect's reducers. Its *trace* is its error on one line, its
+traceback, and the end of its output.
 """
 
 from typing import Literal

@@ -19,13 +19,15 @@ _INHERITED = "job", "rollout", "group", "failures", "deaths", "has_failed", "run
 
 
 def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0) -> None:
-    """With a `cause`, the scores are the declared ones."""
+    """With a `cause`, the scores are the declared ones, unless their worker gave them: then a part failed."""
     if len(rows):
         draws = state.draws
         written = state.journal.write(rows, Stage.SCORED, given, draws.text[rows].tolist())
         written["seconds"], written["cause"] = draws.age[rows], cause
         written["cut_short"] = (written["trace_bytes"] > 0) & (written["cause"] == 0)  # a summary
-        written["suspect"] = IS_SHORT * (written["cut_short"] & (draws.cause.take(rows) > 0))
+        if (is_short := draws.cause.take(rows) > 0).any():
+            is_short &= (written["trace_bytes"] > 0) & (draws.told.take(rows) == Happened.SCORED.value)
+            written["suspect"] = IS_SHORT * is_short
         records.keep(state, rows, values := scores.values_of(given), written["cut_short"])
         is_alone = None
         if state.jobs.is_seeded.any():

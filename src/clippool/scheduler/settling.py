@@ -52,7 +52,9 @@ def _count(state: State, rows: Array, now: float) -> None:
     retries.note_success(state, rows, now)
     np.add.at(state.workers.shards, worker, shards := 1 / state.jobs.per_shard[draws.job[rows]])
     state.ended_shards += shards.sum()
-    ending.score(state, rows, draws.scores[rows].tolist())
+    if (cause := draws.cause.take(rows)).any():
+        cause *= (cause == Cause.ERROR.value) | (cause == Cause.TIMEOUT.value)
+    ending.score(state, rows, draws.scores[rows].tolist(), cause)
 
 
 def _settle_others(state: State, rows: Array, now: float) -> None:

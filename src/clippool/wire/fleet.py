@@ -89,7 +89,7 @@ class Happened(IntEnum):
     """
 
     STARTED = 1
-    SCORED = 2
+    SCORED = 2  # with the cause ERROR or TIMEOUT, a part of it failed so, and its trace says how
     FAILED = 3  # by its own error, crash or time-out, as `cause` says. So it may get a declared score
     LOST = 4  # to its worker, its process or its neighbours. It gets no declared score
     HANDED_BACK = 5  # it raised `RetryLater`
@@ -104,10 +104,10 @@ EVENT = Layout(
     seconds="f",  # how long it had run by the frame's clock, or by its end
     retry_s="f",  # of HANDED_BACK
     uri_bytes="H",  # its text is its `uri` and then its trace, in UTF-8
-    trace_bytes="H",  # its first line is the error. That of a SCORED draw is a `model.summaries.Summary`
+    trace_bytes="H",  # its first line is the error. Any other SCORED draw's is a `model.summaries.Summary`
     scores="H",  # of SCORED: one for each of the job's metrics, by sorted name. NaN is no score
     kind="B",  # `Happened`
-    cause="B",  # `model.causes.Cause`. That of a summary is not NONE unless it is full
+    cause="B",  # `model.causes.Cause`. That of a summary is UNACCOUNTED unless it is full
 )
 HELD = Layout(job="Q", rollout="I", draw="I", session="I", seat="I")  # `session` is that of its grant
 

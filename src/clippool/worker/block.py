@@ -42,8 +42,10 @@ class Block:
         if verdict := self.seated.verdict:
             return verdict
         declared = {Cause.ERROR: self._brief.on_error, Cause.TIMEOUT: self._brief.on_timeout}.get(end.cause)
-        if end.kind is Happened.SCORED or (end.kind is Happened.FAILED and declared):
-            self._add([declared.get(name) for name in self._names] if declared else end.scores, True)
+        if end.kind is Happened.SCORED:
+            self._add(end.scores, True)
+        elif end.kind is Happened.FAILED and declared:
+            self._add([declared.get(name) for name in self._names], True)
         elif end.kind not in (Happened.FAILED, Happened.LOST) or end.cause is Cause.PREEMPTED:
             is_taken_back = end.kind is Happened.DENIED and self.seated.started_at is not None
             return replace(end, kind=Happened.LOST, cause=Cause.PREEMPTED) if is_taken_back else end

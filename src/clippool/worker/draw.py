@@ -23,9 +23,8 @@ def label_of(brief: Brief, rollout: int) -> str:
 
 
 def summary_at(at: float, summed: Summed) -> Ended:
-    return Ended(
-        0, at, Happened.SCORED, summed.scores, Cause.NONE if summed.is_full else Cause.ERROR, summed.trace
-    )
+    cause = Cause.NONE if summed.is_full else Cause.UNACCOUNTED
+    return Ended(0, at, Happened.SCORED, summed.scores, cause, summed.trace)
 
 
 class Draw:

@@ -53,6 +53,7 @@ class ShardCall(Draw):
         self._first = 0  # the rollout of the first of `_scores`
         self._scores: list[Scores] = []  # that no member has been given
         self._seconds = 0.0  # for which they ran together
+        self._fault = Cause.NONE, ""  # of a part of its one rollout, which has scores all the same
         self._is_doubtful = self._is_presumed = self._is_out_of_step = self._is_loading = False
         self.culprit: Draw | None = None  # the member that was given its failure
         self._unsure: Draw | None = None  # the member that may be running, or may be waiting for a set-up
@@ -171,6 +172,8 @@ class ShardCall(Draw):
             if not end.is_in_order and (is_sample or self.brief.is_seeded):  # whose checks are samples
                 Random(f"{self.brief.seed} {self.shard}").shuffle(self._scores)
         self._is_doubtful |= end.is_doubtful
+        if blocks.rollouts == 1:
+            self._fault = end.cause, end.trace
         for row, member in list(self.members.items()):
             if member.started_at is None:
                 member.started_at, member.along = end.at, ALONG
@@ -180,7 +183,7 @@ class ShardCall(Draw):
         block, is_last = self._blocks.of(row), row == self._blocks.rows - 1
         own = self._scores[block.start - self._first : None if is_last else block.stop - self._first]
         if len(own) == len(block) == 1:
-            end = Ended(0, at, _SCORED, own[0])
+            end = Ended(0, at, _SCORED, own[0], *self._fault)
         else:
             end = summary_at(at, summed(own, self._metrics, len(block) * (self.brief.rollouts != 0)))
         end.is_doubtful = self._is_doubtful

@@ -37,6 +37,6 @@ async def test_a_block_gives_its_rollouts_their_declared_scores_and_retries():
         assert timed_out == ("SCORED", (4.5,), [4, [4], [21]])
         assert await block(rig, {"5": "1 / one.attempt"}) == ("SCORED", (5.5,), [4, [4], [5], {"4": 1}])
         outcome, scores, summary = await block(rig, {"5": RAISE})
-        assert outcome == "SCORED ERROR" and math.isclose(scores[0], 17 / 3) and summary[:2] == [4, [3]]
+        assert outcome == "SCORED UNACCOUNTED" and math.isclose(scores[0], 17 / 3) and summary[:2] == [4, [3]]
         assert (await block(rig, {"5": RAISE, "6": RAISE}))[0] == "LOST ERROR"
         assert (await block(rig, {"5": "raise clippool.RetryLater(1)"}))[0] == "HANDED_BACK"

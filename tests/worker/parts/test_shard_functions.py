@@ -68,7 +68,7 @@ async def test_draws_are_told_apart_if_seeds_are_read_one_by_one(way):
     async with rig_of(WAYS_TO_READ, 1) as rig:
         assert (
             await rig.ended(rows := shard(rig, 4, way))
-            == ["SCORED"] * 2 + ["SCORED ERROR" if "early" in way else "SCORED"] * 2
+            == ["SCORED"] * 2 + ["SCORED UNACCOUNTED" if "early" in way else "SCORED"] * 2
         )
         assert [row.is_along for row in rows] == [False, False, "early" in way, "early" in way]
         assert [row.trace for row in rows[2:]] == [ABSENT * ("early" in way)] * 2

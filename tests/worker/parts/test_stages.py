@@ -33,7 +33,7 @@ CASES = [
     ([SET_UP, START, "[][0]"], "FAILED ERROR", ()),
     ([SCORES, "1 / 0"], "SCORED", (0.5,)),
     ([SCORES, 1000], "SCORED", (0.5,)),
-    (["stages.note_scores_so_far(0.75)", 1000], "SCORED", (0.75,)),
+    (["stages.note_scores_so_far(0.75)", 1000], "SCORED TIMEOUT", (0.75,)),
     (["stages.note_scores_so_far(0.75)", "stages.note_scores_so_far({})", 1000], "FAILED TIMEOUT", ()),
 ]
 

@@ -10,7 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from clippool.model.causes import Cause
-from clippool.model.draws import DrawRows, Draws, Stage, are_sent, text_sizes
+from clippool.model.draws import IS_SHORT, DrawRows, Draws, Stage, are_sent, text_sizes
 from clippool.model.rollouts import Layout
 from clippool.model.spans import Ints
 from clippool.model.spec import Spec
@@ -45,6 +45,12 @@ def _have_failed(rows: DrawRows) -> NDArray[np.bool_]:
     return found
 
 
+def _are_declared(failed: DrawRows) -> NDArray[np.bool_]:
+    """A score that `IS_SHORT` is the draw's own. Only a part of it failed, as one epoch under a reducer."""
+    found: NDArray[np.bool_] = (failed["stage"] == int(Stage.SCORED)) & (failed["suspect"] & IS_SHORT == 0)
+    return found
+
+
 def errors_in(draws: Draws, per_shard: int, scores: Callable[[], int], scale: float = 1) -> Errors | None:
     """`scores` counts the job's. Each of these rows stands for `scale` of its rows."""
     rows = draws.array
@@ -52,7 +58,8 @@ def errors_in(draws: Draws, per_shard: int, scores: Callable[[], int], scale: fl
         return None
     has_counted = np.zeros(len(rows), bool)
     has_counted[drawn_of(rows, STILL_RUNNING).counted] = True
-    by_cause = np.bincount(rows["cause"][at[has_counted[at]]], minlength=len(Cause)).tolist()
+    is_declared = has_counted[at] & _are_declared(rows.take(at))
+    by_cause = np.bincount(rows["cause"][at[is_declared]], minlength=len(Cause)).tolist()
     declared = {one.name.lower(): round(by_cause[one] * scale) for one in FAULTS if by_cause[one]}
     commonest = [
         ErrorCount(error or _cause_of(rows, at[first]), round(count * scale), shard, varies)
@@ -122,7 +129,7 @@ def logs_in(spec: Spec, draws: Draws, end: int) -> Logs:
             attempt=int(row["draw"]),
             worker=draws.runners[int(row["runner"])].name,
             cause=cause,
-            declared=int(row["stage"]) == Stage.SCORED,
+            declared=bool(_are_declared(row)),
             seconds=round(float(np.nan_to_num(row["seconds"])), 3),
             uri=uri,
             error=error or cause,

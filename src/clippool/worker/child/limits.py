@@ -101,7 +101,7 @@ class Limits:
             self._sample(run, now)
         if over_s > run.starved_s:
             if run.so_far and not run.is_setting_up:
-                return Ended(run.id, now, Happened.SCORED, run.so_far)
+                return Ended(run.id, now, Happened.SCORED, run.so_far, Cause.TIMEOUT, overran(limit_s))
             kind = Happened.LOST if run.is_setting_up or run.so_far == [] else Happened.FAILED
             return Ended(run.id, now, kind, [], Cause.TIMEOUT, overran(limit_s), "a time-out")
         most_s = MOST_LIMITS * limit_s + cleanup_s * run.job.is_harness

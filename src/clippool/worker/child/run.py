@@ -10,6 +10,7 @@ from functools import cached_property, partial
 from time import monotonic
 from typing import Any, cast
 
+from clippool.model.causes import Cause
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.preparing import loader_of, setting_up
 from clippool.model.shard import Rollout, is_rollout_function
@@ -21,6 +22,7 @@ from clippool.worker.draw import cleanup_s_of, label_of
 from clippool.worker.messages import Decided, Ended, Grant, Linked, Spent
 from clippool.worker.scoring import scores_of
 from clippool.worker.seeds import rollout_seeds
+from clippool.worker.traces import trace_of
 
 # Whose code this is. A task or a pool's call inherits it, and may outlive that draw.
 CURRENT = cast('ContextVar["Run | None"]', STAGES)
@@ -86,6 +88,7 @@ class Run(Stages):
     interrupt: "Callable[[Run], object] | None" = None  # stops the team's code
     started_at = stopped_at = 0.0
     so_far: list[float | None] | None = None  # what a time-out gives it. If that is empty, it is lost
+    fault = Cause.NONE, ""  # the cause and trace that go with its scores
 
     task: "asyncio.Task[None] | None" = None
     has_begun = has_cancelled = is_cancelled_by_other = False
@@ -129,7 +132,7 @@ class Run(Stages):
         return partial(job.function, rollout, self) if job.is_harness else partial(job.function, rollout)
 
     def end_with(self, given: Any, now: float) -> Ended:
-        return Ended(self.id, now, _SCORED, self.job.scores_of(given))
+        return Ended(self.id, now, _SCORED, self.job.scores_of(given), *self.fault)
 
     def release(self) -> None:
         """It has ended, or was given back. Cycles would keep it until the next collection of garbage."""
@@ -161,6 +164,9 @@ class Run(Stages):
         """A team's function that wraps the harness's might have changed them."""
         self.so_far = None if not scores else self.job.scores_of(scores) if self.job.is_harness else []
 
+    def note_failed_part(self, error: str) -> None:
+        self.fault = Cause.ERROR, trace_of(error, "", self.output.decode(errors="ignore"))
+
     def note_set_up(self) -> None:
         self._change_stage(True)
 
@@ -174,7 +180,7 @@ class Run(Stages):
             self.staged_at_s, self.is_setting_up = fair_s, is_setting_up
 
     def note_scores(self, scores: Any) -> None:
-        end = Ended(self.id, monotonic(), Happened.SCORED, self.job.scores_of(scores))
+        end = Ended(self.id, monotonic(), Happened.SCORED, self.job.scores_of(scores), *self.fault)
         with self.journal.lock:
             if not (self.verdict or self.has_ended):
                 self.verdict = end

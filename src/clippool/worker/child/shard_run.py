@@ -97,7 +97,7 @@ class ShardRun(Run):
             with setting_up():
                 raise Invalid(f"none of the shard's {self._position} rollouts gave a score")
         scores = [score for each in self._kept for score in each]
-        return Ended(self.id, now, Happened.SCORED, scores, is_in_order=self._is_in_order)
+        return Ended(self.id, now, Happened.SCORED, scores, *self.fault, is_in_order=self._is_in_order)
 
     def _call(self) -> Coroutine[Any, Any, None] | None:
         brief, function = self.job.brief, self.job.function
