@@ -148,8 +148,7 @@ class Leader:
         if self._inbox or is_clogged:
             self._has_news = True
             self._turn_in(TURN_S * is_clogged)
-        self._pace.note(cost_s := self.spent_s - spent_s)
-        self._loads_until = self._port.now() + min(LOADING_TIMES * cost_s, MAX_LOADING_S)
+        self._pace.note(self.spent_s - spent_s)
 
     def _work(self, now: float) -> None:
         busy_s = self._busy_s()
@@ -165,7 +164,8 @@ class Leader:
             self._turn_between(max(wait_s, MIN_EXTRA_GAP_S))
         elif self._extra_timer:
             self._extra_timer.cancel()
-        self.spent_s += self._busy_s() - busy_s
+        self.spent_s += (cost_s := self._busy_s() - busy_s)
+        self._loads_until = self._port.now() + min(LOADING_TIMES * cost_s, MAX_LOADING_S)
 
     def _take_inbox(self) -> Frames:
         inbox = self._inbox.popleft()

@@ -28,7 +28,7 @@ from clippool.scheduler.interface import Driven
 FENCED_S, MAX_FENCED_S = 0.1, 3.0
 MAX_LOOK_UPS = 64  # at once
 PASS_S, PASS_ROWS = 0.025, 50_000  # of taking jobs up, in one pass of the event loop
-MANY_LOADS, FLOWING_S = 32, 0.1
+MANY_LOADS, FLOWING_S = 128, 1.0
 
 
 @dataclass(eq=False)
