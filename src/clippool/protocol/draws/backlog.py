@@ -80,7 +80,11 @@ class Backlog(NamedTuple):
         """The places of the rows that end a draw whose grant is still here."""
         if not len(self.rows) or self.numbers[0] == self.numbers[-1]:
             return np.zeros(0, np.intp)
-        order = np.lexsort((self.rows["stage"], keys := draw_keys(self.rows), self.handles))
+        keys = draw_keys(self.rows)
+        mixed = np.sort(keys + (self.handles.astype(np.uint64) << np.uint64(16)))
+        if (mixed[1:] != mixed[:-1]).all():  # as nearly always, and far quicker to tell
+            return np.zeros(0, np.intp)
+        order = np.lexsort((self.rows["stage"], keys, self.handles))
         handles, keys, stages = self.handles.take(order), keys.take(order), self.rows["stage"].take(order)
         follows = (handles[1:] == handles[:-1]) & (keys[1:] == keys[:-1])
         return order[1:].compress(follows & (stages[:-1] == Stage.GRANTED) & (stages[1:] > Stage.GRANTED))
