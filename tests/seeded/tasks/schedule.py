@@ -12,14 +12,16 @@ from tests.seeded.tasks.figures import check_pooling
 from tests.seeded.tasks.oracle import DrawOracle
 from tests.seeded.tasks.results import check_result
 from tests.seeded.tasks.teams import Teams
-from tests.seeded.tasks.workers import Fleet
+from tests.seeded.tasks.workers import HANG_S, Fleet
 
-WATCH_S, MAX_S = 0.25, 300
+WATCH_S, MAX_S, ENDLESS_S = 0.25, 300, 1e4
 FINISH_S = 200  # a hang, a lease for forgotten ages, and the work of all jobs
 
 
 class TaskSchedule(Schedule):
     """A named history is a subclass with its own `unfold`."""
+
+    _longer_s = 0
 
     def __init__(self, world, goals):
         world.serve, world.believed_leaders = nodes.serve, {}
@@ -55,7 +57,7 @@ class TaskSchedule(Schedule):
                 world.counts["results checked"] += 1
 
     async def _watch(self):
-        while self._world.now < MAX_S:
+        while self._world.now < MAX_S + self._longer_s:
             await asyncio.sleep(WATCH_S)
             self._oracle.check_voters()
         raise Violation("stuck: the schedule does not end")
@@ -65,7 +67,8 @@ class TaskSchedule(Schedule):
 
     async def _finish_jobs(self):
         """A job that has ended with too few scores would wait for its deadline, so it is cancelled."""
-        give_up_at = self._world.now + FINISH_S
+        self._longer_s = max(self._longest_call_s() - max(HANG_S), 0)
+        give_up_at = self._world.now + FINISH_S + self._longer_s
         self._fleet.add_spare()
         while self._unfinished() or self._teams.are_busy:
             for story in self._unfinished():
@@ -81,6 +84,12 @@ class TaskSchedule(Schedule):
             raise Violation(f"stuck: never let go of {self._held_open()}")
         if seated := await self._until(SETTLE_S, self._seated):
             raise Violation(f"stuck: workers still hold {seated}")
+
+    def _longest_call_s(self):
+        """What is left of it. A list's call has several hangs, and nothing may stop it if it will end."""
+        runs = (run for story in self._unfinished() for run in story.runs.values())
+        left_s = (run.ended_at - self._world.now for run in runs if run.worker.form == "list")
+        return max((one for one in left_s if one < ENDLESS_S), default=0)
 
     def _seated(self):
         runs = (run for story in self._oracle.stories.values() for run in story.runs.values())
