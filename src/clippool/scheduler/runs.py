@@ -169,6 +169,10 @@ def tend(state: State, may_move: Array, now: float) -> None:
         | workers.is_linked.take(worker)
         & ~state.eligibility.matrix[workers.kind[worker], state.jobs.audience[job]]
     )
+    # A list with seats to spare had all its grants before it began. Later ones would find only long calls.
+    has_seats = state.jobs.per_shard.take(job) * np.maximum(workers.target, 1).take(worker) < MAX_MEMBERS
+    is_list = (workers.is_linked & ~workers.is_stepwise).take(worker)
+    runs.is_broken[own] |= is_list & has_seats & (state.reserved.size.take(own) > 0)
     extend(state, own, now)
     is_over = (runs.open.take(own) == 0) & (runs.is_broken.take(own) | (state.reserved.size.take(own) == 0))
     if len(over := own.compress(is_over)):
