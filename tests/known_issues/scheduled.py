@@ -68,10 +68,17 @@ def killers_at_ends(seed):
     return (story := Story([1] * 30, outcome, seed, turn_s=0.25)).figures(story.submit(200, max_attempts=9))
 
 
-def resumed(seed, outcome, slots, size, at):
+def resumed(seed, outcome, slots, size, at, has_ages=True):
     story = Story([slots // 4] * 4, lambda random, _: outcome(random, len(story.jobs) > 1), seed)
     old = story.submit(size, redundancy="none")
-    return story.figures(resume(story.run_to(at), old))
+    story.run_to(at)
+    old.ages = old.ages if has_ages else {}
+    return story.figures(resume(story, old))
+
+
+def resumed_with_no_ages(seed):
+    """Its replicas all restarted just before it was cancelled."""
+    return resumed(seed, lambda random, _: coin(random, sigma=0.5), 24, 60, 3, has_ages=False)
 
 
 def resumed_with_hangs(seed):

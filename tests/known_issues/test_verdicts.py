@@ -72,6 +72,11 @@ def test_a_small_job_that_is_resumed_on_quicker_machines_has_no_bias():
     assert abs(bias_of(scheduled.resumed_on_quicker_machines, 8)) < 0.25
 
 
+@known("replicas keep running draws' ages only in memory, and a draw with no age keeps its stand-in's score")
+def test_a_job_that_is_resumed_after_its_replicas_restarted_has_no_bias():
+    assert abs(bias_of(scheduled.resumed_with_no_ages, 8)) < 0.25
+
+
 @known("a few stand-ins do not show which of the earlier job's draws were hung")
 def test_a_job_that_is_resumed_early_with_hung_and_long_draws_has_no_bias():
     assert abs(bias_of(scheduled.resumed_with_hangs, 3)) < 0.25
@@ -95,9 +100,7 @@ def test_a_broken_generator_of_a_few_large_shards_is_convicted_after_two():
     assert LARGE_SHARDS.run(200).delay <= 200
 
 
-@known(
-    "each reading takes all missing scores alike, and the worst case for each would cost most of the power"
-)
+@known("its scores are those of a worker that passes a fifth less often, where all lose a tenth by chance")
 def test_a_worker_that_loses_passes_while_the_others_lose_failures_gains_no_evidence():
     random, block = np.random.default_rng(0), np.arange(3000).repeat(6)
     scores, is_own = 1.0 * (random.random(len(block)) < 0.5), np.arange(len(block)) % 6 == 0
