@@ -9,7 +9,6 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterator
-from functools import partial
 from pathlib import Path
 from statistics import median
 
@@ -17,6 +16,7 @@ import numpy as np
 
 from clippool.model.draws import AGE, DRAW, Draws, Runner, Stage, merged
 from clippool.model.note import Note
+from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
@@ -136,7 +136,7 @@ def claiming(jobs: int, rollouts: int, running: int) -> None:
     claim = Claim(replica.map.version, dict.fromkeys(range(jobs), 2))
     read_s = seconds(lambda: answers.append(on_claim(replica, claim, 0)))
     size = len(encode(answers[0]))
-    carry_s = seconds(lambda: list(map(partial(held_in, decode_message(encode(answers[0]))), range(jobs))))
+    carry_s = seconds(lambda: held_in(decode_message(encode(answers[0])), range(jobs), RunnerIndex()))
     print(
         f"A claim of {jobs:,} half-done jobs of {rollouts:,}, with {jobs * running:,} open draws:",
         f"{read_s:.2f} s to read, {carry_s:.2f} s to encode and decode, {size / 1e6:.0f} MB",

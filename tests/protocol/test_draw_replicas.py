@@ -14,6 +14,7 @@ from clippool.model.draws import Runner
 from clippool.model.fleet import Verdict
 from clippool.model.note import Note, RedoRequest
 from clippool.model.provenance import LostDraw
+from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import Metric
 from clippool.protocol.consensus.state import State
 from clippool.protocol.draws.answers import on_claim, on_get_draws
@@ -84,7 +85,7 @@ class Cluster(plain.Cluster):
 
     def claim(self, name, epoch, version=None):
         claim = Claim(version or self.map.version, {KEY: epoch})
-        return held_in(on_claim(self.replicas[name], claim, self.now), KEY)
+        return held_in(on_claim(self.replicas[name], claim, self.now), [KEY], RunnerIndex())[KEY]
 
     def held(self, name):
         return stages_of(self.job(name).table.draws.bare())

@@ -1,6 +1,7 @@
 """Claims jobs from their replicas for a leader. Claims that are made together share their messages."""
 
 import asyncio
+import weakref
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
@@ -27,6 +28,7 @@ MAX_TRIES = 8
 RECONCILE_FROM_TRY = 2
 CLAIMED_ROLLOUTS, CLAIMED_JOBS = 500_000, 200  # in one message, which a replica answers in one step
 FETCHED_ROLLOUTS = 10_000  # likewise
+MAX_RUNNERS = 100_000  # beyond which later claims get a new index
 CHANGED = "the job changed while its leader read it"
 _NO_ROOM = bytes([Outcome.NO_ROOM])
 
@@ -64,6 +66,7 @@ class Claims:
         self._peers, self._maps, self._quorum = reducer.peers, reducer.maps, reducer.quorum
         self._tasks, self._unsent = reducer.tasks, list[_Try]()
         self._amendments = reducer.state.amendments
+        self._runners = weakref.ref(RunnerIndex())  # it lasts while any job that has it is being loaded
         self._first_epoch = 1  # no job has refused it. Otherwise each would take a trip to learn its own
 
     async def claim(self, entry: Entry) -> tuple[int, Reading]:
@@ -108,7 +111,8 @@ class Claims:
                     sizes[name] = 0
                 groups[name][-1][key] = one
                 sizes[name] += min(Layout.of(one.entry.spec).rollouts, page_size())
-        runners = RunnerIndex()
+        if (runners := self._runners()) is None or len(runners) > MAX_RUNNERS:
+            self._runners = weakref.ref(runners := RunnerIndex())
         for name in sorted(groups, key=self._peers.name.__eq__):
             for group in groups[name]:
                 claim = Claim(partition_map.version, {key: one.epoch for key, one in group.items()})
@@ -118,7 +122,7 @@ class Claims:
         key, pages, runners = key_of(one.entry.id), [first], RunnerIndex.of(first.others.runners)
         while pages[-1].next:
             answer = await self._peers.call(reducer, Claim(one.version, {key: one.epoch}, pages[-1].next))
-            page = _held_in(answer, [key], runners).get(key)
+            page = held_in(answer, [key], runners).get(key) if isinstance(answer, Claimed) else None
             if not page or (page.outcome, page.nonce, page.redos) != (
                 Outcome.TAKEN,
                 first.nonce,
@@ -159,14 +163,8 @@ class Claims:
             raise Unavailable(CHANGED)
 
 
-def _held_in(answer: object, keys: list[int], runners: RunnerIndex) -> dict[int, HeldDraws | None]:
-    if not keys or not isinstance(answer, Claimed):
-        return {}
-    runners.add(answer.runners)
-    return {key: held_in(answer, key, runners) for key in keys}
-
-
 def _hear(tries: dict[int, _Try], runners: RunnerIndex, reducer: str, answer: object) -> None:
-    held = _held_in(answer, keys := [key for key, one in tries.items() if not one.done.done()], runners)
+    keys = [key for key, one in tries.items() if not one.done.done()]
+    held = held_in(answer, keys, runners) if isinstance(answer, Claimed) else {}
     for key in keys:
         tries[key].hear(reducer, held.get(key))

@@ -1,7 +1,7 @@
-"""The runners of jobs that were read together. They share a fleet, so each fact is worked out only once."""
+"""The runners of jobs that are read together. They share a fleet, so each is looked at only once."""
 
 from collections.abc import Iterable, Mapping
-from functools import cached_property
+from itertools import filterfalse
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,30 +12,25 @@ from clippool.model.draws import Runner
 class RunnerIndex(dict[int, Runner]):
     """By key. Change it only with `add`."""
 
+    def __init__(self) -> None:
+        self.versions = frozenset[str]()
+        self._shard_keys, self._by_name = np.zeros(0, np.uint64), dict[str, list[int]]()
+
     @classmethod
     def of(cls, runners: Mapping[int, Runner]) -> "RunnerIndex":
-        return runners if isinstance(runners, cls) else cls(runners)
+        if isinstance(runners, cls):
+            return runners
+        (index := cls()).add(runners)
+        return index
 
     def add(self, runners: Mapping[int, Runner]) -> None:
-        count = len(self)
-        self.update(runners)
-        if len(self) > count:
-            vars(self).clear()
-
-    @cached_property
-    def versions(self) -> frozenset[str]:
-        return frozenset(one.version for one in self.values())
-
-    @cached_property
-    def _shard_keys(self) -> NDArray[np.uint64]:
-        return np.sort(np.array([key for key, one in self.items() if one.runs_shards], np.uint64))
-
-    @cached_property
-    def _by_name(self) -> dict[str, list[int]]:
-        keys: dict[str, list[int]] = {}
-        for key, one in self.items():
-            keys.setdefault(one.name, []).append(key)
-        return keys
+        new = {key: runners[key] for key in filterfalse(self.__contains__, runners)}
+        self.update(new)
+        self.versions = self.versions.union(one.version for one in new.values())
+        for key, one in new.items():
+            self._by_name.setdefault(one.name, []).append(key)
+        if keys := [key for key, one in new.items() if one.runs_shards]:
+            self._shard_keys = np.sort(np.append(self._shard_keys, np.array(keys, np.uint64)))
 
     def run_shards(self, keys: NDArray[np.uint64]) -> NDArray[np.bool_]:
         """Whether each has a shard function."""

@@ -45,13 +45,16 @@ def _flags(bitmap: bytes, count: int) -> Flags:
     return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=count).view(bool)
 
 
-def held_in(claimed: Claimed, key: int, index: RunnerIndex | None = None) -> HeldDraws | None:
-    """With the runners of all those jobs, or with an `index` that has them."""
-    if not (held := claimed.jobs.get(key)):
-        return None
-    runners = claimed.runners if index is None else index
-    others, sample = (replace(one, runners=runners) for one in (held.others, held.sample))
-    return replace(held, others=others, sample=sample)
+def held_in(claimed: Claimed, keys: Iterable[int], runners: RunnerIndex) -> dict[int, HeldDraws]:
+    """Of these jobs, as far as it has them. Their runners go into the index, which they then share."""
+
+    def named(held: HeldDraws) -> HeldDraws:
+        others, sample = (replace(one, runners=runners) for one in (held.others, held.sample))
+        return replace(held, others=others, sample=sample)
+
+    if found := {key: named(claimed.jobs[key]) for key in keys if key in claimed.jobs}:
+        runners.add(claimed.runners)
+    return found
 
 
 def joined(pages: Sequence[HeldDraws]) -> HeldDraws:
