@@ -74,8 +74,8 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    Py_ssize_t rollouts, metrics, count, sent, open, changes, ends, caused;
-    unsigned long long checksum;
+    Py_ssize_t rollouts, metrics, count, sent, open, changes, ends;
+    unsigned long long checksum, causes; /* the latter has a bit for each cause that any row has had */
     unsigned int top_epoch;
     uint8_t *marks; /* by rollout. This and the next three come with the first row */
     char *firsts;
@@ -265,7 +265,7 @@ static void store(Rows *self, Cell *cell, const Row *row, const char *scores, co
                    row->uri_bytes, row->trace_bytes, row->stage,   row->cut_short,  row->cause, row->suspect};
     memmove(cell->scores, scores, score_bytes(self));
     self->sums[block] += hash - old_hash, self->checksum += hash - old_hash;
-    self->changes++, self->ends += row->stage != GRANTED, self->caused += row->cause > 0;
+    self->changes++, self->ends += row->stage != GRANTED, self->causes |= 1ULL << (row->cause & 63);
 }
 
 /* Kept up as rows come, since later draws lie all over the memory. */
@@ -869,7 +869,7 @@ static PyObject *with_causes(Rows *self, PyObject *arguments) {
     unsigned long long causes;
     if (!PyArg_ParseTuple(arguments, "K", &causes))
         return NULL;
-    PyObject *found = PyBytes_FromStringAndSize(NULL, self->count && self->caused ? self->rollouts : 0);
+    PyObject *found = PyBytes_FromStringAndSize(NULL, self->count && self->causes & causes ? self->rollouts : 0);
     for (Py_ssize_t rollout = 0; found && rollout < PyBytes_GET_SIZE(found); rollout++) {
         int marks = self->marks[rollout], has = marks & STAGE && causes >> first_of(self, rollout)->cause & 1;
         for (uint32_t at = marks & HAS_LATER ? self->latest[rollout] : 0; at; at = link_at(self, at)->next)
