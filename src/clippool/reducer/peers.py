@@ -135,6 +135,10 @@ class Peers:
         else:
             self._network.send(reducer, self._frame(0, message))
 
+    def flush(self) -> None:
+        """Send now what would go at the end of this pass of the loop."""
+        self._network.flush()
+
     def tell_each(self, letters: Iterable[tuple[str, Message]]) -> None:
         """A message that goes to several reducers in a row is encoded once."""
         encoded, frame = None, b""

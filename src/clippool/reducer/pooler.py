@@ -36,7 +36,8 @@ MAX_LENT_S, MAX_JOBS = 0.005, 4  # for one offer
 # A sibling that owes so much gets no more. As a burst begins, it may only have yet to seal its own jobs.
 MAX_OWED_S = 0.03
 MIN_LEAD = 1.5  # times the borrower's work. Where all are equally far behind, loans would only add to it
-LOAN_TIMES = 6  # a loan is overdue after so many times its work
+# A loan is overdue after so many times its work, and this long for the loans and turns that are ahead of it.
+LOAN_TIMES, LOAN_QUEUE_S = 6, 0.25
 MAX_LENT_BYTES = 8 * 2**20  # of one job, which is copied and encoded in one step
 
 
@@ -88,7 +89,7 @@ class Pooler:
         count_unsealed: Callable[[], int] = int,
     ) -> None:
         self._lending = Lending(peers, ports.release, self._on_offer, self._conclude_borrowed, state)
-        self._state, self._count_unsealed = state, count_unsealed
+        self._peers, self._state, self._count_unsealed = peers, state, count_unsealed
         self._lent: dict[int, float] = {}  # of some that wait, by key: when the loan is overdue
         self._offers: dict[str, float] = {}  # that it has yet to answer
         self._next_offer_at = -math.inf
@@ -120,6 +121,7 @@ class Pooler:
             self._tasks.spawn(self._pool_short())
 
     def _conclude(self, sealed: Sealed) -> Pooled:
+        self._peers.flush()  # or the last job's result might wait for this one's pooling
         try:
             return conclude(sealed, self._ports.clock.wall_ns() // 10**6)
         except Exception as error:
@@ -229,7 +231,7 @@ class Pooler:
                 if lent_s >= MAX_LENT_S or left_s <= MIN_LEAD * (their_s + lent_s) + 1.5 * work_s:
                     break
                 one, left_s, lent_s = spare.pop(), left_s - work_s, lent_s + work_s
-                self._lent[one.key] = self._now() + LOAN_TIMES * max(work_s, MAX_TURN_S)
+                self._lent[one.key] = self._now() + LOAN_TIMES * work_s + LOAN_QUEUE_S
                 self._owed_s[sibling] += work_s
                 self._tasks.spawn(self._pool_at(sibling, one))
 
