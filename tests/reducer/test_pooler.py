@@ -2,6 +2,8 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
+import pytest
+
 from clippool.protocol.reports.values import Reports
 from clippool.reducer import pooler
 from clippool.simulate.team import SUBMIT_TRY_S
@@ -47,3 +49,30 @@ def test_a_busy_loop_with_a_crowd_to_pool_still_has_the_turns_for_a_submit_befor
         assert spent_s.count(0.004) >= 3 * turns_of_a_submit
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("work_s", "sibling", "is_lent"),
+    [(0.008, "replica", True), (0.008, "other", False), (0.08, "other", True)],
+)
+def test_a_bulky_job_is_sent_to_be_pooled_only_if_that_is_far_quicker_than_pooling_it(
+    work_s, sibling, is_lent, monkeypatch
+):
+    async def main():
+        ports = SimpleNamespace(clock=SimpleNamespace(now=int), release="")
+        tasks = SimpleNamespace(spawn=lambda call: spawned.append(call.__name__) or call.close())
+        one, placement = (
+            pooler.Pooler(None, MagicMock(), ports, tasks, None),
+            SimpleNamespace(reducers=["replica"]),
+        )
+        for key in range(8):
+            asker = SimpleNamespace(job=SimpleNamespace(key=key), needs=bool, placement=placement)
+            one.add(asker, SimpleNamespace(reports=SimpleNamespace(size_bytes=3 * 2**20)))
+        one._on_offer(sibling, 0)
+        await asyncio.sleep(0)
+
+    spawned = []
+    monkeypatch.setattr(pooler, "_pooling_s", lambda _: work_s)
+    monkeypatch.setattr(pooler.Pooler, "_take_turn", lambda _: None)
+    asyncio.run(main())
+    assert spawned.count("_pool_at") == is_lent

@@ -39,6 +39,8 @@ MIN_LEAD = 1.5  # times the borrower's work. Where all are equally far behind, l
 # A loan is overdue after so many times its work, and this long for the loans and turns that are ahead of it.
 LOAN_TIMES, LOAN_QUEUE_S = 6, 0.25
 MAX_LENT_BYTES = 8 * 2**20  # of one job, which is copied and encoded in one step
+# A plain job of draws takes nearly as long to send as to pool, so only its other replicas borrow it.
+SENDING_S_PER_BYTE, MAX_SENDING_SHARE = 2e-9, 1 / 3
 
 
 @dataclass(eq=False)
@@ -57,8 +59,15 @@ class _Waiting:
         return self.asker.needs(self.sealed)
 
     @cached_property
-    def may_be_lent(self) -> bool:
-        return self.sealed.reports.size_bytes <= MAX_LENT_BYTES
+    def _size_bytes(self) -> int:
+        return self.sealed.reports.size_bytes
+
+    def is_held_by(self, sibling: str) -> bool:
+        return sibling in self.asker.placement.reducers
+
+    def may_go_to(self, sibling: str) -> bool:
+        is_worth_sending = self._size_bytes * SENDING_S_PER_BYTE <= MAX_SENDING_SHARE * self.work_s
+        return self._size_bytes <= MAX_LENT_BYTES and (is_worth_sending or self.is_held_by(sibling))
 
 
 def _weight(sealed: Sealed) -> int:
@@ -222,9 +231,10 @@ class Pooler:
     def _lend(self) -> None:
         """To the idlest first, for as long as that brings the later of their two ends sooner."""
         offers, self._offers, own = self._offers, {}, self._own()
-        left_s, spare = self._left_s(own), [one for one in own[1:] if one.may_be_lent]
+        left_s = self._left_s(own)
         for sibling, their_s in sorted(offers.items(), key=itemgetter(1)):
-            spare.sort(key=lambda one: sibling in one.asker.placement.reducers)  # those need not travel
+            spare = [one for one in own[1:] if one.key not in self._lent and one.may_go_to(sibling)]
+            spare.sort(key=lambda one: one.is_held_by(sibling))  # those need not travel
             lent_s, their_s = 0.0, their_s + self._owed_s[sibling]
             for _ in range(min(len(spare), MAX_JOBS) if self._owed_s[sibling] < MAX_OWED_S else 0):
                 work_s = spare[-1].work_s
@@ -237,9 +247,7 @@ class Pooler:
 
     async def _pool_at(self, sibling: str, one: _Waiting) -> None:
         try:
-            closed = await self._lending.pooled_by(
-                sibling, one.sealed, sibling in one.asker.placement.reducers
-            )
+            closed = await self._lending.pooled_by(sibling, one.sealed, one.is_held_by(sibling))
         except Unavailable:
             if one.key in self._lent:
                 self._lent[one.key] = -math.inf
