@@ -66,5 +66,5 @@ So stopping the survivors only moves the bias. The ages that would correct it we
 | Checkpoints are pooled as one | `formats/test_checkpoints.py` |
 | Stored logs pair other questions | `analysis/test_stored_logs.py` |
 | An lm-eval job knows its documents only by number, cannot name the one that failed, or loses a shard to a NaN | `harnesses/test_lm_eval_documents.py` |
-| A resumed job mistakes a redone worker's reports or losses | `reducer/test_redone_workers.py`, `reducer/test_resumed_losses.py` |
+| A resumed job mistakes a redone worker's reports or losses | `reducer/test_ended_rows.py`, `reducer/test_resumed_losses.py` |
 | A dead member's alarm stops writes, or many labels jam the ledger | The two that [5112](5112-two-stalls-of-the-ledger.md) names |
