@@ -46,7 +46,7 @@ TRIED_FIRST = {
     "forgets_the_failures_that_others_saw": 11,
     "closes_in_any_generation": 3,
     "drops_late_reports": 13,
-    "inherits_an_outdated_report_unmarked": 3,
+    "inherits_an_outdated_report_unmarked": 141,
 }
 
 
