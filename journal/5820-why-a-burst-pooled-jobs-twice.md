@@ -28,7 +28,7 @@ The first two grow as a host slows, since more loans become overdue. A reducer w
 A costly job is pooled in a thread, and the loop's thread took another 20 ms for each. Three fifths of its samples were where it waits for the GIL or the kernel.
 The two threads were on different cores, so each turn woke a core that another reducer was using. In a burst, the pooling thread now keeps to the loop's core.
 In three pairs, the loop's ms a job fell from 15.6, 20.2 and 21.7 to 10.4, 13.8 and 15.5, and p99 from 1.55, 1.92 and 2.26 s to 1.40, 1.75 and 1.76.
-Outside a burst other cores are idle, so nothing changes there.
+Those pairs pinned it from outside. It follows only a loop that has a core of its own, so where each reducer has two cores or more, it mostly stays free.
 
 ## Less work for each job
 
@@ -44,6 +44,13 @@ No result changed by a bit, on 2,400 random jobs and five large ones. Each gain 
 | A table knows which causes its rows have had | A read of progress no longer walks a table that only lost draws to preemption. That was 10 ms on each replica for a million |
 
 With all of these, a team's burst took 0.35, 0.40 and 0.37 s at p99, against 0.43, 0.41 and 0.42. A job took 17.5 to 19.5 ms, against 20.0 to 22.4.
+
+The two changed C modules ran their tests clean under the address and undefined-behaviour sanitizers. Sharing the interval's rooms and skew between its copies gained under the noise, and stayed out.
+
+## Saving
+
+`closing_burst sdk --jobs 100 --reducers 2 --workers 4` sends batches of 10,000, each rollout with its length, `uri` and list of lost draws. In six runs on busy cores, a rollout took 6.6 to 7.9 µs over three replicas, and 99 to 103 bytes on each.
+A leader's draw, in `million`, took 2.7 to 3.6 µs and 89 to 102 bytes. With 8 metrics it takes 157 bytes.
 
 ## What stands in the way
 
