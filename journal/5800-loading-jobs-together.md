@@ -16,9 +16,9 @@ The leader logged how many jobs it had at each turn, and a timer's signal took i
 
 | Cause | Before | Change | After |
 |---|---|---|---|
-| Each job's rows, scores and lengths took some 130 calls of numpy | 0.65 ms a job | `adopting` takes up to 50,000 rows of many jobs at once | 0.1 to 0.15 ms |
-| Each job built dictionaries of its runners, in the replica and in the leader, and searched them for versions, shard functions and redone workers | 0.4 ms | One `RunnerIndex` serves all jobs that are being loaded. It has those facts ready | 0.05 ms |
-| Loading had 50 ms after each turn, and turns took 0.1 to 0.3 s | A quarter of the core | While over 128 jobs are on their way, a turn waits three times as long as the last took, up to 0.3 s. A turn greets 1,500 workers, and 512 jobs are claimed at once | A third to a half |
+| Each job's rows, scores and lengths took dozens of calls of numpy | 0.65 ms a job | `adopting` takes up to 50,000 rows of many jobs at once | 0.1 to 0.15 ms |
+| Each job built dictionaries of its runners, in the replica and in the leader, and searched them for versions, shard functions and redone workers | 0.35 ms | One `RunnerIndex` serves all jobs that are being loaded. It has those facts ready | 0.05 ms |
+| Loading had 50 ms after each turn, and turns took 0.1 to 0.3 s | A quarter of the core | While over 128 jobs are on their way, a turn waits three times as long as the last took, up to 0.3 s. A turn greets 1,500 workers, and 512 jobs are claimed at once | A third, as the takeover also has to greet and match |
 
 The third cause is why a slower machine was so much slower: its turns already took 0.9 of the core. We did not time it apart from the others.
 
