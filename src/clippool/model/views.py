@@ -39,7 +39,7 @@ class Noted(msgspec.Struct, frozen=True, omit_defaults=True):
 
     later_generation: int | None = None  # the job's, if a redo has passed the one that the call named
     late: bool = False  # the job has closed without allowing for this failure, and a `from_job` will
-    generation_then: int = 0  # for a dry run with `at_ms`. Before 0.14, a node does not say
+    generation_then: int = 0  # for a dry run with `at_ms`
 
 
 class Redo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -3,6 +3,7 @@
 A `version` is that of the sender's partition map. A later release may append fields, or add tags.
 """
 
+import math
 from enum import IntEnum
 from typing import Any, Literal
 
@@ -368,7 +369,7 @@ class JobState(Message, tag=14):
     is_sealed: bool = False  # then it may hold reports that the coming result leaves out
     job_error: str = ""  # with "progress": an error of the service's that holds the job up
     knows_workers: bool = False  # it has had a report from one of those that were asked about
-    quiet_s: float | None = None  # since its table last changed
+    quiet_s: float = math.inf  # since its table last changed
     errors: Errors | None = None  # with "progress"
 
 
@@ -385,7 +386,6 @@ class Fetch(Message, tag=16):
     late: bool
     version: int = 0  # late reports need a quorum of one epoch
     start: int = 0  # counted reports come a slice at a time, from this byte on
-    takes_blob: bool = False
     shard: int | None = None  # the only one whose late reports are needed
     cells: tuple[int, int] | None = None  # likewise, for a range of cells
 
@@ -496,8 +496,8 @@ class Donation(Message, tag=25):
     voted_since: list[int] = []  # by partition. With the next, it makes a `Memory`
     remembers_from: int | None = None
     rulings: list[Ruling] = []  # with the first page. A ban may rest on the donor's slot knowing it
-    late_gaps: LateGaps | None = None  # with `voted_since`. None from a release before 0.7
-    marks: list[int] = []  # with `voted_since`. Empty from a release before 0.10
+    late_gaps: LateGaps | None = None  # with `voted_since`
+    marks: list[int] = []  # with `voted_since`
 
 
 # The cluster

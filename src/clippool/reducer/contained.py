@@ -5,7 +5,9 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-STOP_ON_ERROR = "CLIPPOOL_STOP_ON_ERROR"  # the tests set it, so that no such bug passes unseen
+# With this set, any such bug stops the reducer, so that none passes unseen. It is off since one job's bug
+# would then take all jobs down. Turn it on in tests, and to debug. See journal/500.
+STOP_ON_ERROR = "CLIPPOOL_STOP_ON_ERROR"
 
 count = 0  # in this process
 logger = logging.getLogger(__name__)

@@ -28,7 +28,7 @@ class Copies:
             self._sources.remove(from_job)
 
     async def may_be_coming(self, job_id: str) -> bool:
-        """Ask once the job is deleted, and before listing its copies. An earlier release does not say."""
+        """Ask once the job is deleted, and before listing its copies."""
 
         async def ask(name: str) -> bool:
             answer = not self._peers.is_lost(name) and await self._peers.call(

@@ -68,7 +68,7 @@ class LateReads:
         if not own or not own.reports:
             return own
         reports = of_shards(own.reports, None if fetch.shard is None else self._cells_of(key, [fetch.shard]))
-        if reports.size_bytes <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_blob:
+        if reports.size_bytes <= values.SLICE_BYTES or sender == self._peers.name:
             return Fetched(reports)
         packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
         return Fetched(None, len(packed), blob=self.blobs.keep(packed))
@@ -149,7 +149,6 @@ class LateReads:
             key,
             late=True,
             version=self._quorum.maps.current.version,
-            takes_blob=True,
             shard=shard,
             cells=cells,
         )

@@ -11,7 +11,6 @@ from clippool.model.codec import to_json
 from clippool.model.errors import Deleted, NotFound, Unavailable
 from clippool.model.job import JobPage, JobSummary
 from clippool.protocol.job.outcome import running, summary_of
-from clippool.protocol.job.search import is_readable, searchable
 from clippool.protocol.messages import Find, Found
 from clippool.protocol.reports.values import Closed, Listed, Search
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
@@ -83,22 +82,15 @@ class JobLister:
         newest = [found[place] for place in heapq.nlargest(search.limit + 1, found)]
         shown = newest[: search.limit]
         summaries, pauses = list[JobSummary](), Pauses()
-        # A replica of release 0.9 lists every team's jobs.
-        readable = [
-            one
-            for one in shown
-            if not search.reader
-            or is_readable(search.reader, one.key, one.accepted_ms, searchable(one.summary_json))
-        ]
-        for listed in readable:
+        for listed in shown:
             summaries.append(_summary(listed))
             await pauses.after(len(listed.summary_json))
-        current = await asyncio.gather(*map(self._current, readable, summaries))
-        has_lease = await self._jobs.deletions.learn_about(one.key for one in readable)
+        current = await asyncio.gather(*map(self._current, shown, summaries))
+        has_lease = await self._jobs.deletions.learn_about(one.key for one in shown)
         amended = self._jobs.amendments
         jobs = [
             replace(job, labels=amended.labels_of((one.accepted_ms, one.key), job.labels))
-            for one, (job, _) in zip(readable, current, strict=True)
+            for one, (job, _) in zip(shown, current, strict=True)
             if job
             and search.status in (None, job.status)
             and one.accepted_ms not in amended.deleted.get(one.key, ())
@@ -109,7 +101,7 @@ class JobLister:
         if not has_lease and any(job.labels for job in jobs):
             jobs, is_partial = [job for job in jobs if not job.labels], True
         cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
-        counted = {job.id: one.workers for one, (job, _) in zip(readable, current, strict=True) if job}
+        counted = {job.id: one.workers for one, (job, _) in zip(shown, current, strict=True) if job}
         return JobPage(jobs, cursor, partial=is_partial), counted, shown[-1] if cursor else None
 
     async def _current(self, listed: Listed, summary: JobSummary) -> tuple[JobSummary | None, bool]:

@@ -25,7 +25,6 @@ from clippool.protocol.placement.recovery import (
     judge,
     missing_donors,
 )
-from clippool.protocol.reports.late import LateGaps
 from clippool.protocol.reports.reruns import as_forgotten
 from clippool.protocol.reports.values import Reports, Unreadable
 from clippool.protocol.sync.state_transfer import Receiver, donate
@@ -196,7 +195,7 @@ class Rejoin:
         disks = zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True)
         own_votes = map(self._history.voted_since, partitions)
         votes = zip(own_votes, *(one.voted_since for one in tellers.values()), strict=True)
-        given_marks = (one.marks or [0] * len(partitions) for one in tellers.values())
+        given_marks = (one.marks for one in tellers.values())
         facts = list(zip(disks, votes, zip(self._marks(partitions), *given_marks, strict=True), strict=True))
         verdicts, ungiven = list(starmap(verdict, facts)), self._ungiven.get(placement.slots, {})
         for key in {key for donor in given for key in ungiven.get(donor, ())}:
@@ -243,7 +242,7 @@ class Rejoin:
         if ready:
             if self._needs_accepted_loss(placement, partitions, probed):
                 await self._mark_forgotten(set(ready))
-            await self._inherit_gaps(partitions, [*probed.items(), *again.items()], bool(standing_in))
+            await self._inherit_gaps([*probed.values(), *again.values()], bool(standing_in))
             await self._finish(placement, ready, epoch, tenure)
             if busy := list(filter(self._pacer.is_busy, probed)):
                 self._tasks.spawn(self._top_up(min(busy, key=self._peers.delay_s), set(ready)))
@@ -282,14 +281,9 @@ class Rejoin:
             self._driver.flush_soon()
             await asyncio.sleep(TICK_S + 2 * self._peers.lag_s(donor))
 
-    async def _inherit_gaps(
-        self, partitions: list[int], probes: list[tuple[str, Donation]], is_rebuilt: bool
-    ) -> None:
+    async def _inherit_gaps(self, probes: list[Donation], is_rebuilt: bool) -> None:
         """The probes are from before and after the copy, since a doubt may begin or end during it."""
-        gaps = [
-            donation.late_gaps or LateGaps(partitions if self._peers.heartbeats[name].doubts_late else [])
-            for name, donation in probes
-        ]
+        gaps = [donation.late_gaps for donation in probes if donation.late_gaps]
         try:
             await self._ports.archive.inherit_late_gaps(gaps, is_rebuilt=is_rebuilt)
         except OSError as error:

@@ -15,7 +15,7 @@ class Resumed:
     """Leaving workers out is one more redo of the earlier job. Shards that are left out start afresh."""
 
     def __init__(self, spec: Spec, old: Closed) -> None:
-        self._spec, self._old, redos = spec, old, old.redos or Redos()
+        self._old, redos = old, old.redos or Redos()
         self._redos = replace(
             redos, workers=redos.workers | dict.fromkeys(spec.without_workers or (), SINCE_ALL)
         )

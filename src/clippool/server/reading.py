@@ -29,7 +29,7 @@ from clippool.protocol.reports.fold import folded, late_as_reports
 from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
 from clippool.protocol.reports.singles import are_complete, are_partial, seen_in, tally
 from clippool.protocol.reports.sources import sources_in
-from clippool.protocol.reports.values import Closed, Entry, Reports
+from clippool.protocol.reports.values import Closed, Entry
 from clippool.protocol.timing import TICK_S
 from clippool.reducer.jobs import MAX_INLINE_FOLD_BYTES, check_shard, owner_of
 from clippool.reducer.late import LateLost
@@ -56,7 +56,7 @@ class JobReader:
     ) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
         self._clock, self._times = reducer.ports.clock, LookTimes()
-        self._doubts, self._maps, self._rollouts = reducer.state.doubts, reducer.maps, reducer.rollouts
+        self._doubts, self._rollouts = reducer.state.doubts, reducer.rollouts
         self._rulings = reducer.replica.rulings
         self.peek = Peeks(reducer, backlog).get
 
@@ -97,7 +97,7 @@ class JobReader:
             return Wanted(done=True)
         reports, now = reports_in(answer), self._clock.now()
         count = len(reports.array) + reports.draws.count
-        quiet_s = _quiet_s(answer, reports, self._clock.wall_ns())
+        quiet_s = min(one.quiet_s for one in answer)
         cursor = Cursor(job_id, loop.start, loop.generation)
         guess_s = guess_longest_s(
             age_s := max(one.age_s for one in answer), with_deadline(spec, answer).deadline_s
@@ -160,13 +160,6 @@ class JobReader:
         explanation = await self._offload(work) if is_large else work()
         running = (await self._fleet(job_id, spec, shard)).running if spec.task else []
         return replace(explanation, running=running)
-
-
-def _quiet_s(states: list[JobState], reports: Reports, wall_ns: int) -> float:
-    """Since the newest report. Its stamp is of another node's clock, so that serves only in an upgrade."""
-    if timed := [one.quiet_s for one in states if one.quiet_s is not None]:
-        return min(timed)
-    return max(wall_ns - int(np.frombuffer(reports.stamps, np.uint64).max(initial=0)), 0) / 1e9
 
 
 def _failed_before(found: Entry | Closed, states: list[JobState]) -> Failed:

@@ -74,11 +74,9 @@ class Listing(msgspec.Struct):
     places: bytes  # uint64: jobs are read fastest in this order
     partitions: list[int]  # those in which it votes
     open: dict[int, str]  # ids by key, in the first listing
-    # uint64: for each key, a digest of the job's late reports, or 0. None from a release before 0.6
-    late: bytes | None = None
-    doubts_late: bool = False  # it may lack some, after damage
-    # Those of jobs that closed before then may have expired. None from a release before 0.7
-    late_from_ms: int | None = None
+    late: bytes  # uint64: for each key, a digest of the job's late reports, or 0
+    doubts_late: bool  # it may lack some, after damage
+    late_from_ms: int  # those of jobs that closed before then may have expired
     restored_late: list[int] = []  # except these, which a backup gave back. In the first listing
     unpaid_late: list[Debt] = []  # late reports that these jobs had, and that it does not have
 
@@ -88,7 +86,7 @@ class Export(msgspec.Struct, tag="export"):
 
     reducer: int
     keys: list[int]
-    only_late: set[int] = set()  # as in `Archive.export_jobs`. Releases before 0.11 send all
+    only_late: set[int] = set()  # as in `Archive.export_jobs`
 
 
 class ExportBroken(msgspec.Struct, tag="export_broken"):
@@ -111,7 +109,6 @@ class Restore(msgspec.Struct, tag="restore"):
     jobs: list[PackedJob]
     # The jobs whose late reports the backup lacks. They may come in a later call.
     lost_late: LostLate = {}
-    takes_lacks: bool = False  # the caller knows that `Outcome`
     late_tags: LateTags = {}  # of what is lost, for a job of `lost_late`, and else of what is sent
     debts: list[Debt] = []  # late reports that the backup knows of, in jobs that it has no reports of
     holds_shares: bool = False  # turn off those of each job that the cluster lacks
@@ -214,7 +211,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             await reducer.ports.archive.owe_late(request.debts)
         await _note_lost_late(reducer, request.lost_late, request.late_tags)
         outcomes = await _restore_all(reducer, request.jobs, request.lost_late, request.late_tags)
-        return await _with_lacks(reducer, request.jobs, outcomes) if request.takes_lacks else outcomes
+        return await _with_lacks(reducer, request.jobs, outcomes)
     except (ClippoolError, OSError) as error:
         return str(error)
 

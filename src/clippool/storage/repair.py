@@ -111,8 +111,6 @@ class FetchedItems(msgspec.Struct):
     broken: list[tuple[int, int, int]] = []  # late reports that it cannot read: a key, that time, a digest
     # By key, for those of `large` that are late reports.
     blobs: dict[int, int] = msgspec.field(default={}, name="parcels")
-    # Keys of late reports: it is being rebuilt, and may yet learn that some are lost. Release 0.7 needs that.
-    unsure: list[int] = []
     restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
     lost: list[LostResult] = []  # no holder can read them
     debts: list[Debt] = []  # of the results in `items`, and of `FetchItems.debts_of`
@@ -261,8 +259,6 @@ class Repair:
             if (vote := self.vote_on(remains.key)) and remains.are_of(vote):
                 self.on_proven_vote(remains.key, vote)
         held = self._archive.index(request.kind)
-        late_keys = request.keys if request.kind == "late" else []
-        unsure = [key for key in late_keys if self.is_being_rebuilt(key >> PARTITION_SHIFT)]
         if any(self._is_on_its_way(key) for key in request.keys if held.get(key) is None):
             await self._flush()
         coming, restored = set(filter(self._is_on_its_way, request.keys)), list[int]()
@@ -288,7 +284,7 @@ class Repair:
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
             with _unless_disk_fails():
                 lost = await self._archive.times_of(keys)
-        reply = FetchedItems(items, done, has_more_later, large, told, blobs, unsure, restored, lost)
+        reply = FetchedItems(items, done, has_more_later, large, told, blobs, restored, lost)
         reply.work_s, reply.outlines = sum(timings), outlines
         reply.unproven = unproven
         reply.forgotten = [

@@ -33,12 +33,12 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
     It is empty for the one unnamed metric.
 
     A reporter does not know which metric a job has first. With `unscored_of`, each row's `unscored` is of
-    that metric, and the node recounts it for the job's first. Nodes before 0.5.1 ignore it.
+    that metric, and the node recounts it for the job's first.
 
     `are_moved` says that the reports were made for an earlier job. The node then refuses as void those that
-    their new job was submitted without. Nodes before 0.6.0 ignore it.
+    their new job was submitted without.
 
-    `worker` is the name of all the rows' worker, or each row's provenance, which nodes before 0.10 refuse.
+    `worker` is the name of all the rows' worker, or each row's provenance.
     """
 
     id: int
@@ -53,14 +53,9 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
         """Whether a node must look up the rows' jobs before it can save them."""
         return bool(self.unscored_of) or self.are_moved or not isinstance(self.worker, str)
 
-    @property
-    def is_new(self) -> bool:
-        """Whether a node before 0.10 cannot read it."""
-        return isinstance(self, Rollouts) or not isinstance(self.worker, str)
-
 
 class Rollouts(Records, tag=7):
-    """Single rollouts, packed as `wire.rollouts.packed_outcome`. Nodes before 0.10 hang up at one.
+    """Single rollouts, packed as `wire.rollouts.packed_outcome`.
 
     Of a row's provenance, only the worker, `uri` and lost draws are read.
     """
@@ -84,9 +79,9 @@ class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
     method: str
     target: str
     body: bytes = b""
-    nonce: str = ""  # the same in every try of one submit. Release 0.4.0 ignores it
-    is_first: bool = False  # the client has no earlier try of this submit without an answer. 0.9 ignores it
-    confirms: bool = False  # the client answers each `Waiting` for this call. 0.12 ignores it
+    nonce: str = ""  # the same in every try of one submit
+    is_first: bool = False  # the client has no earlier try of this submit without an answer
+    confirms: bool = False  # the client answers each `Waiting` for this call
 
 
 class Waiting(msgspec.Struct, array_like=True, tag=493, gc=False):
@@ -103,7 +98,7 @@ class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
     """Answered at once: 200 if this process can reach enough of the cluster to serve, else 503.
 
     With 200, `retry_after_s` is how long the client should wait for an answer before it sends anything for
-    the lack of one: a ping, a further batch, or a copy to another node. Release 0.9 ignores that.
+    the lack of one: a ping, a further batch, or a copy to another node.
     """
 
     id: int

@@ -638,8 +638,7 @@ class AsyncJobHandle:
             )
             last = from_json(body_of(await self._client.call("GET", f"{self._path}/wanted?{query}")), Wanted)
             if last.shards:
-                for at in range(0, len(last.shards), most := int(count)):  # a node of 0.9 lists a redo whole
-                    yield Batch(last.shards[at : at + most], last.generation, last.avoid)
+                yield Batch(last.shards, last.generation, last.avoid)
                 poll_s, moved_at = FIRST_POLL_S, time.monotonic()
             elif not last.done:
                 if last.awaited != awaited:

@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from http import HTTPStatus
 from typing import Any
 
 from clippool.analysis.evaluation import Counted, Evaluation, Singles
@@ -47,14 +46,14 @@ async def evaluations(
         if is_pair:  # so that one is judged while the other is read
             await asyncio.to_thread(found.judged)
         if with_rollouts:
-            with suppress(Invalid, NotFound):  # the job takes none, or the node is of 0.9
+            with suppress(Invalid, NotFound):  # the job takes none, or has just been deleted
                 async with turn:
                     found.singles = Singles(*(await handle.rollouts()).own_scores())
         return found
 
     async def fetch_with_labels(handle: Any) -> Evaluation:
         found = await fetch(handle)
-        with suppress(NotFound):  # the node is of 0.9
+        with suppress(NotFound):  # it has just been deleted
             async with turn:
                 found.relabel(await handle.labels())
         return found
@@ -75,8 +74,6 @@ async def _counted(client: Client, job_id: str) -> Counted:
 
 async def _doubted(client: Client, job_id: str) -> list[str]:
     answer = await client.call("GET", f"/v1/jobs/{job_id}/doubted")
-    if answer.status == HTTPStatus.NOT_FOUND:  # a node of 0.9 has no record
-        return []
     return from_json(body_of(answer), DoubtedWorkers).workers
 
 

@@ -14,7 +14,7 @@ from clippool.client.errors import error_of
 from clippool.client.transport.address import Address
 from clippool.client.transport.dial import MIN_PROGRESS_BYTES, Headers, Http, dial, hang_up, unsent_bytes
 from clippool.client.transport.leases import Leases
-from clippool.client.transport.plain import CLOCK_FIELD, GATEWAY_STATUSES, PlainHttp, problem
+from clippool.client.transport.plain import CLOCK_FIELD, GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
 from clippool.wire.frames import LENGTH, Framed, with_length
@@ -29,7 +29,6 @@ from clippool.wire.stream import (
     Ping,
     Records,
     Reporting,
-    Rollouts,
     Saved,
     Waiting,
     decode_from_node,
@@ -69,8 +68,7 @@ class _Stream(Framed):
     def __init__(self, link: "Link", transport: asyncio.Transport, version: int) -> None:
         """A node of an earlier `version` hangs up at a message that it cannot read."""
         super().__init__()
-        self._link, self._is_old = link, version < 2
-        self._may_announce = version >= CHECKS_VERSION
+        self._link, self._may_announce = link, version >= CHECKS_VERSION
         self.sent_bytes = 0
         self._held: list[bytes] | None = None  # frames that follow a write in this turn of the loop
         self.connection_made(transport)
@@ -83,9 +81,6 @@ class _Stream(Framed):
 
     def send(self, message: Records | Call | Ping | Reporting | Clear | Waiting) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
-        if self._is_old and isinstance(message, Records) and message.is_new:
-            self._turn_away(message)
-            return
         frame = encode(message)
         self.sent_bytes += LENGTH.size + len(frame)
         if self._held is not None:
@@ -95,13 +90,6 @@ class _Stream(Framed):
         if self._link.address.tls:
             self._held = []
             asyncio.get_running_loop().call_soon(self._send_held)
-
-    def _turn_away(self, message: Records) -> None:
-        """Answer in the node's place, so that the reports wait for its upgrade or go to another node."""
-        what = "single rollouts" if isinstance(message, Rollouts) else "reports with lost, seconds or others"
-        detail = f"{self._link.address.url} must be upgraded to 0.10 before it takes {what}"
-        answer = problem(message.id, Unavailable(detail))
-        asyncio.get_running_loop().call_soon(self._link.answered, answer)
 
     def _send_held(self) -> None:
         held, self._held = self._held, None

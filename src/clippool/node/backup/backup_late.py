@@ -25,7 +25,6 @@ class _Listed(NamedTuple):
     keys: Keys  # ascending: the jobs of which it has late reports, or may have
     marks: Keys  # each stands for a job and for those reports
     vouches: set[int]  # the partitions in which it has lost none
-    is_exact: bool  # if not, it runs a release that lists no digests
     from_ms: int  # those of jobs that closed before then may have expired
     restored: Keys  # except these
     unpaid: Rows  # as in `Listing.unpaid_late`
@@ -53,26 +52,14 @@ class LateCopies:
     def reducers(self) -> list[str]:
         return list(self._listed)
 
-    def note_listing(
-        self, reducer: str, keys: Keys, pages: Sequence[Listing], voting: set[int], expired_ms: int
-    ) -> None:
-        """`expired_ms` stands in for what a release before 0.7 does not say."""
-        if is_exact := all(page.late is not None for page in pages):
-            digests = np.frombuffer(b"".join(page.late or b"" for page in pages), np.uint64)
-        else:  # a digest that no other replica shares
-            digests = np.full(len(keys), hash(reducer) % 2**63 | 1, np.uint64)
+    def note_listing(self, reducer: str, keys: Keys, pages: Sequence[Listing], voting: set[int]) -> None:
+        digests = np.frombuffer(b"".join(page.late for page in pages), np.uint64)
         keys, digests = keys[digests != 0], digests[digests != 0]
         vouches = set() if (is_in_doubt := any(page.doubts_late for page in pages)) else voting
-        from_ms = max(expired_ms if page.late_from_ms is None else page.late_from_ms for page in pages)
+        from_ms = max(page.late_from_ms for page in pages)
         restored = np.array(pages[0].restored_late, np.uint64)
         marks, unpaid = mixed(keys) ^ digests, np.concatenate([table_of(page.unpaid_late) for page in pages])
-        self._listed[reducer] = _Listed(
-            keys, marks, vouches, is_exact, from_ms, restored, unpaid, is_in_doubt
-        )
-
-    def may_have_none(self, reducer: str) -> bool:
-        """Whether a job of its listing may come without late reports, though none were damaged."""
-        return not self._listed[reducer].is_exact
+        self._listed[reducer] = _Listed(keys, marks, vouches, from_ms, restored, unpaid, is_in_doubt)
 
     def latest_from_ms(self) -> int:
         """Some replica has dropped, as expired, the late reports of jobs that closed before then."""
@@ -85,7 +72,7 @@ class LateCopies:
         places = places[listed.keys.take(places, mode="clip") == keys]
         keys, marks = listed.keys.take(places), listed.marks.take(places)
         self._copied.frombytes(marks.tobytes())
-        digests = zip(keys.tolist(), (marks ^ mixed(keys)).tolist(), strict=True) if listed.is_exact else ()
+        digests = zip(keys.tolist(), (marks ^ mixed(keys)).tolist(), strict=True)
         copies = [(key, digest, late) for key, digest in digests if (late := lates[key])]
         of_small = iter(tags_of([unpack_reports(late) for _, _, late in copies if is_one_slice(late)]))
         for key, digest, late in copies:
@@ -111,7 +98,7 @@ class LateCopies:
         lost a job's reports still knows theirs."""
         tables = [table_of([])]
         for listed in self._listed.values():
-            keys = listed.keys[is_asked := np.isin(listed.keys, jobs) & listed.is_exact]
+            keys = listed.keys[is_asked := np.isin(listed.keys, jobs)]
             table = np.zeros(len(keys), TABLE)
             table["key"], table["tag"] = keys, mixed(keys) ^ listed.marks[is_asked]
             table["closed_ms"] = closed_ms.take(jobs.searchsorted(keys))

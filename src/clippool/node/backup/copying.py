@@ -378,11 +378,9 @@ class _Backup:
         ]
 
     def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
-        lates, takes_none = (
-            {key: job.packed.late for key, job in jobs.items() if job},
-            self._late.may_have_none(name),
+        self._late.note_copied(
+            name, {key: job.packed.late for key, job in jobs.items() if job and job.packed.late}
         )
-        self._late.note_copied(name, {key: late for key, late in lates.items() if late or takes_none})
 
     async def _list(self, home: Home) -> list[Listing]:
         pages: list[Listing] = []
@@ -401,7 +399,7 @@ class _Backup:
         keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
         voting = set(pages[0].partitions).intersection(*(page.partitions for page in pages))
-        self._late.note_listing(name, keys, pages, voting, max(int(expired_before_ms(self._operator)), 0))
+        self._late.note_listing(name, keys, pages, voting)
         if self._only is not None:
             self._listed = np.union1d(self._listed, keys)
         is_new = ~np.isin(keys, self._seen, assume_unique=True)
@@ -684,7 +682,6 @@ async def _send(
                     index,
                     [jobs[at] for at in places],
                     lost_late,
-                    takes_lacks=True,
                     late_tags=tags,
                     debts=list(debts),
                     holds_shares=holds_shares and not outcomes,
