@@ -1,17 +1,21 @@
 """Steering just after a fault."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
+from clippool.dispatch import drains as drains_module
 from clippool.dispatch.places import Places
 from clippool.dispatch.steering import Steering
 from clippool.model.presence import PRESENT
 from clippool.protocol.placement.partitions import node_of
-from tests.reducer.staging import links_of
+from tests.reducer.staging import links_of, run
+from tests.seeded import world as world_module
 from tests.seeded.schedule import run_schedule
 from tests.seeded.tasks import nodes
 from tests.seeded.tasks.history import TASK, History
+from tests.seeded.world import World
 
 pytestmark = pytest.mark.slow
 
@@ -86,3 +90,30 @@ def test_a_list_of_workers_that_lacks_a_busy_task_is_partial():
 
     run_schedule(1, kind=LostLeader)
     assert all(are_right)
+
+
+def test_a_reducer_that_misses_a_drain_in_a_brief_silence_is_told_again(monkeypatch):
+    """It still hears a quorum, so it never takes itself for cut off."""
+    monkeypatch.setattr(drains_module, "FOLLOW_EVERY_S", 60)
+    drains, serve = {}, World.serve
+
+    def serve_with_drains(world, process):
+        def keep(*parts):
+            drains[process.reducer.name] = (steering := Steering(*parts)).drains
+            return steering
+
+        with patch.object(world_module, "Steering", keep):
+            serve(world, process)
+
+    async def scenario(world):
+        await asyncio.sleep(3)
+        world.cuts.update(links := [("n0", "n1"), ("n1", "n0")])
+        await asyncio.sleep(0.7)
+        assert await world.call(lambda _: drains["n0/0"].change("w", True, "once", PRESENT), "n0/0") is None
+        assert (drains["n2/0"].names, drains["n1/0"].names) == ({"w"}, set())
+        world.cuts.subtract(links)
+        await asyncio.sleep(1)
+        assert drains["n1/0"].names == {"w"}
+
+    monkeypatch.setattr(World, "serve", serve_with_drains)
+    run(scenario)

@@ -10,7 +10,7 @@ from contextlib import suppress
 from clippool.ledger.drains import change_drained, read_drained
 from clippool.model.errors import Unavailable
 from clippool.model.presence import Presence
-from clippool.protocol.timing import RETRY_S
+from clippool.protocol.timing import RETRY_S, TICK_S
 from clippool.reducer.process import Reducer
 
 FOLLOW_EVERY_S = 5.0  # for a reducer that was not told of a change
@@ -55,12 +55,25 @@ class Drains:
         return b""
 
     async def change(self, name: str, is_drained: bool, nonce: str, presence: Presence) -> None:
-        """Returns once every reducer that answers has it."""
-        peers = self._reducer.peers
+        """Returns once every reducer that answers has it. The others are told as soon as they are back."""
+        peers, tasks = self._reducer.peers, self._reducer.tasks
         await change_drained(self._store, name, is_drained, nonce, presence)
 
         async def tell(reducer: str) -> None:
+            if not await self._tell(reducer):
+                tasks.spawn(self._tell_again(reducer))
+
+        await asyncio.gather(*map(tell, peers.everyone))
+
+    async def _tell(self, reducer: str) -> bool:
+        if not (peers := self._reducer.peers).is_lost(reducer):
             with suppress(Unavailable):
                 await peers.call_extension(reducer, "drained", b"")
+                return True
+        return False
 
-        await asyncio.gather(*(tell(one) for one in peers.everyone if not peers.is_lost(one)))
+    async def _tell_again(self, reducer: str) -> None:
+        """Until it would have read the change by itself."""
+        until = (now := self._reducer.ports.clock.now)() + FOLLOW_EVERY_S
+        while now() < until and not await self._tell(reducer):
+            await asyncio.sleep(TICK_S)

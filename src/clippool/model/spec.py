@@ -50,6 +50,15 @@ def key_of(name: str) -> int:
 
 
 class Redundancy(NamedTuple):
+    """Two kinds are off unless a job asks for them.
+
+    `replicate` has a stand-in running when a draw is lost, but costs R times the slots. Choose it when slots
+    are plentiful, and reruns cannot be awaited. See journal/5220.
+
+    `parity` saves the scores of a worker that has lost its link, but workers must reach each other. Choose
+    it when links fail, and rollouts are costly. See journal/1731.
+    """
+
     kind: Literal["none", "hedge", "replicate", "parity"]
     copies: int = 1
     data: int = 0
@@ -117,7 +126,9 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     earlier_results: int = 0  # the service counts the final jobs that this one carries on, by `from_job`
     # Format 8
     max_rollouts_per_shard: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # for shards of uneven size
-    seeded: bool = False  # a rollout gives the same score whenever it runs, so any draw of it may count
+    # A rollout gives the same score whenever it runs. Then copies may race, and lost draws widen nothing. It
+    # is off since races would bias any other job. Turn it on if the seed fixes the score. See journal/5220.
+    seeded: bool = False
     rollout_timeout_s: Seconds | dict[Name, Seconds] | None = None  # for the job, or by group
     score_on_timeout: float | dict[Name, float] | None = None  # for the first metric, or by metric
     score_on_error: float | dict[Name, float] | None = None
@@ -130,7 +141,9 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     affinity: Affinity | None = None  # what a worker loads to run it, such as a checkpoint
     needs: Needs = ()  # what a worker must have, to run any of it
     group_needs: dict[Name, Needs] | None = None  # and what else, to run these groups
-    preempts: bool = False  # it may stop its owner's running draws of lower priority
+    # It may stop its owner's running draws of lower priority, and so starts at once. It is off since their
+    # work is lost. Turn it on for an urgent job beside long rollouts. See journal/5602.
+    preempts: bool = False
     budget: Budget | None = None  # by unit. Once any is spent, no more rollouts start
 
 

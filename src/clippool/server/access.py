@@ -30,7 +30,6 @@ from clippool.server.routing import Request, Response, Route
 class Access:
     def __init__(self, reducer: Reducer) -> None:
         self._jobs, self._listing, self._store = reducer.jobs, reducer.listing, reducer.ports.store
-        self._peers = reducer.peers
         self._shares, self._changes = SharedReads[Amendment](), SharedReads[dict[JobPlace, bool]]()
 
     async def _shared_with(self, job: Entry | Closed) -> list[str]:
