@@ -47,8 +47,31 @@ def test_together_is_as_one_by_one(form):
     fleet.submit(40, 1, max_attempts=2, owner="other")
     fleet.submit(10, 4, metrics=TWO, owner="third")
     fleet.after(1.5, fleet.kill, 0)
+    assert (compare(fleet, 20) >= [3, 1, 30]).all()
+
+
+def test_neighbours_with_the_same_rollout_stay_apart():
+    """Each job's one rollout keeps failing, and its table ends where the next job's begins."""
+    fleet = Agents([12] * 4, "rollout", lambda *_: (None, 0.7), turn_s=0.1, is_checked=False)
+    fleet.submit(1, 1, max_attempts=1, redundancy="replicate:2")
+    for _ in range(2):
+        fleet.submit(1, 1, max_attempts=9, redundancy="replicate:2")
+    assert (compare(fleet, 8) >= [3, 3, 6]).all()
+
+
+def test_each_sample_has_its_own_weight():
+    fleet = Agents([200] * 3, "rollout", lambda *_: (1.0, 0.2), turn_s=0.1, is_checked=False)
+    fleet.submit(10, 1)
+    large = fleet.submit(600, 1)
+    fleet.finish()
+    assert large.load(None).sample.count < 600
+    compare(fleet, 1)
+
+
+def compare(fleet, times):
+    """Returns the most jobs, families and draws that it saw."""
     most = np.zeros(3)
-    for _ in range(20):
+    for _ in range(times):
         fleet.run(0.5)
         jobs = [copy(job).load(None, fleet.now) for job in fleet.jobs.values()]
         alone, together, index = Scheduler(1, fleet.now), Scheduler(1, fleet.now), RunnerIndex()
@@ -62,4 +85,4 @@ def test_together_is_as_one_by_one(form):
         assert described(together) == described(alone)
         state = together._state
         most = np.maximum(most, [len(jobs), state.families.count, state.draws.count])
-    assert (most >= [3, 1, 30]).all()
+    return most

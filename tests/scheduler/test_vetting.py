@@ -21,8 +21,12 @@ def fleet_with(workers, passes, seed=0, slots=8):
 
 
 def sweep(world, checkpoints=8, benchmarks=1, shards=50):
-    """Each job closes as soon as it is said to be over, as on a cluster."""
     jobs = [world.of_model(f"step-{at}", shards) for at in range(checkpoints) for _ in range(benchmarks)]
+    return closed(world, jobs)
+
+
+def closed(world, jobs):
+    """Each job closes as soon as it is said to be over, as on a cluster."""
     while left := [job for job in jobs if not job.is_closed]:
         world.until(lambda: any(job.over_at for job in left), 200)
         for job in (one for one in left if one.over_at):
