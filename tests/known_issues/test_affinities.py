@@ -48,3 +48,10 @@ def test_a_worker_that_waits_for_peers_runs_a_job_that_no_other_may():
     urgent = world.submit(10, needs=("gpu",), priority=9, deadline_s=30)
     world.run(30)
     assert urgent.over_at
+
+
+def test_a_worker_that_fails_half_of_its_passes_spoils_no_result_of_a_hard_benchmark():
+    """Sound workers pass 35%, so the draws that would show it at 70% are too few."""
+    for seed in range(5, 10):
+        world = fleet_with(4, lambda worker, _: 0.5 if worker else 0.25, seed)
+        assert not counted(sweep(world, 10, 2, 100), "w0")
