@@ -11,3 +11,4 @@ These need separate machines, as [before](5660-the-limits-on-a-quiet-machine.md)
 
 3. What is the lab's latency now on three machines of four cores, with TLS, when its leader's machine is lost?
 4. Where does the main job's time go now, with 600 real workers on 24 machines and a lost leader?
+5. That lab came out worse than the one before. Is that the code, the machines, or the closer faults? Two clusters of three run the old and the new code side by side, and then swap.
