@@ -82,9 +82,9 @@ This is one run of `17e88ff7` with `--seed 44`. The leader's node lost power 4 s
 | Before the zone was lost | 1,658 | 0.38 | 0.77 | 1.7 | 4.3 |
 | From 2 s before that to 25 s after | 66 | 20 | 69 | 87 | 87 |
 | In the next 35 s | 72 | 5.1 | 37 | 47 | 53 |
-| In the next 140 s | 909 | 0.95 | 2.5 | 6.2 | 17 |
+| In the next 140 s | 909 | 0.95 | 2.4 | 4.6 | 17 |
 | In the hold's last 100 s, when a profiler twice paused the leader | 867 | 1.2 | 4.0 | 8.1 | 11 |
-| In the drain | 2,456 | 0.88 | 1.9 | 9.8 | 35 |
+| In the drain | 2,456 | 0.84 | 1.8 | 4.0 | 35 |
 
-Rows that join two spans give the worse of their figures. Twelve submits were refused with 503 after the loss, so **the run fails its gate `final`**. The other 6,028 results passed the audit, and all 25 broken machines were convicted, and no other.
+Twelve submits were refused with 503 after the loss, so **the run fails its gate `final`**. The other 6,028 results passed the audit, and all 25 broken machines were convicted, and no other.
 The new leader's core stayed full to the end of the hold. Its passes were so long that its polls of the ledger kept timing out. Its profile is flat: turns 40%, saving 20%, peers' frames 11% and answers 9%.
