@@ -12,3 +12,8 @@ On busy cores, one of eight new clusters of 0.15 was healthy with no witness on 
 | **Begin the witness with no map** | Chosen. Only this release founds a ledger, so its format is known |
 
 0.15 cannot be changed, so that test now waits for the old cluster's witnesses before it kills it. Its assertions and limits are the same.
+
+## Another test that failed by chance
+
+A run of all the tests of clusters on a busy machine failed one, `test_a_sigterm_to_the_tasks_process_too_is_a_preemption`. Repeats failed 2 times in 149, with two preempted draws in place of one.
+Rollouts are dealt in a random order. A log showed another rollout ending 17 ms before the signal, and the worker rightly counts no such score. The test now stops whichever rollout runs first, with the same assertions.

@@ -88,3 +88,38 @@ This is one run of `17e88ff7` with `--seed 44`. The leader's node lost power 4 s
 
 Twelve submits were refused with 503 after the loss, so **the run fails its gate `final`**. The other 6,028 results passed the audit, and all 25 broken machines were convicted, and no other.
 The new leader's core stayed full to the end of the hold. Its passes were so long that its polls of the ledger kept timing out. Its profile is flat: turns 40%, saving 20%, peers' frames 11% and answers 9%.
+
+### Was it the code?
+
+The earlier run's worst wait was 34 s. So two clusters ran both commits side by side, with holds of 240 s, no drain, and the same close faults, and then swapped. Jobs that were still open at the end are left out, so the tails may be longer.
+
+| Cluster | Commit | Scores a second | Refused | The service's wait in s: half, p99, worst |
+|---|---|---|---|---|
+| A | `50986bb0` | 19,157 | 41 | 1.3, 84, 98 |
+| A | `ba436cb6` | 16,830 | 0 | 1.8, 68, 84 |
+| B | `50986bb0` | 19,995 | 0 | 1.1, 34, 47 |
+| B | `ba436cb6` | 20,561 | 0 | 0.9, 14, 22 |
+
+The old code waits as long or longer on the same machines, so the machines and the faults explain the worse run. Quicker loading halved the tail on B. On A, whose machines took 50 to 99 ms for one Python loop, it gained little, and the rate was lower.
+These are two pairs. What stands in the way is still one core for a task.
+
+## The burst, beside 0.15 and the peers
+
+Three nodes of four reducers had 12 cores of a quiet machine, and the load had the other 20. A team reported 200 jobs of 40,000 single rollouts through the SDK, and then all their last shards at once.
+PostgreSQL 18, with packed rows and a synchronous standby, and Valkey 9 took the same load in turn. They compute only a mean and its error. Every result was right.
+
+| | p99 in s | µs of CPU to save a rollout |
+|---|---|---|
+| `1329b6b0` | 8.2, 8.5, 7.2 | 81, 78, 73 |
+| `c324ec9c` | 0.27, 0.29, 0.28 | 28, 29, 27 |
+| PostgreSQL | 0.116, 0.116, 0.096 | 5.2, 5.6, 5.3 |
+| Valkey | 0.115, 0.109, 0.114 | 1.6, 1.5, 1.5 |
+
+`closing_burst` is harder, since it adds lost draws. Its first two columns took turns on one quiet machine. The third ran alone on another, where the second run waited 280 s for its host, and the third waited 1,240 s and timed out.
+
+| p99 in s | `50986bb0` | `f49fdb7b` | `c324ec9c` |
+|---|---|---|---|
+| `sdk` | 0.46, 0.52, 0.50 | 0.44, 0.48, 0.51 | 0.42, 0.50 |
+| `metrics` | 3.4, 3.4, 3.0 | 2.2, 2.2, 2.2 | 2.3, 6.2 |
+
+The busiest reducer computes for nearly all of that time, so only less work for each job would shorten it.
