@@ -48,3 +48,8 @@ On three quiet cores it took 1.17 times the ideal, with 42 loads. On five cores 
 - **A restore** from a folder, after every process was killed, went as the guide prints it. Four open jobs were resumed, the closed result was unchanged, and the token, share, limit and ban came back. S3 was not tried.
 - **The upgrade from 0.15** had three open jobs. With workers stopped by SIGTERM, each of a job's 600 rollouts ran once. With workers killed, its 24 cut-off draws were listed as `retried`. The old backup restored into both releases.
 - A job that spans the upgrade says that its task's code differs, since the fingerprint has changed. The guide now says so.
+
+## The other scripts
+
+The scripts of earlier bugs that were left above then ran once on `c324ec9c`, on a quiet machine, with the three that had lacked cores or `weed`. So 313 of the 317 have passed on this release's source, and none shows a bug.
+One that needs the machine to itself was not run. Two need the removed `/v1/work`. `contract-held-draws-cleared-as-saved` again could not set up. By reading, it expects a shard's rollouts to start in order, and they no longer do.
