@@ -17,3 +17,11 @@ On busy cores, one of eight new clusters of 0.15 was healthy with no witness on 
 
 A run of all the tests of clusters on a busy machine failed one, `test_a_sigterm_to_the_tasks_process_too_is_a_preemption`. Repeats failed 2 times in 149, with two preempted draws in place of one.
 Rollouts are dealt in a random order. A log showed another rollout ending 17 ms before the signal, and the worker rightly counts no such score. The test now stops whichever rollout runs first, with the same assertions.
+
+## Two more, in a later full run
+
+`test_a_new_cluster_gets_both_jobs_of_each_id` found no namesakes, and its store had one series too many. The first backup had failed for want of a quorum, and the series began 2 s later.
+We infer that the test copied the disks in between, so the cluster that went back to them knew of no series and started another. The test now waits for a backup before it copies them. Nobody else has checked that change.
+
+`test_each_switch_has_new_processes_and_draws_keep_their_order` saw a draw of the first affinity run with the last one's. By reading, a draw that is taken back from one process for another goes to the end of the queue (`Crew._take_back`).
+No process held two models. That is not fixed, and the test is unchanged.

@@ -34,6 +34,7 @@ def gone_back(tmp_path_factory):
                 client.submit(name, shards=10, **PLAN)
                 report(client, name, [0])
             client.submit("scheduled", **SCHEDULED)
+            site.wait_for_backup()  # disks from before the series began would start another
             roll_backs = [copy_disk(site, name) for name in site.names]
             for name in "was-open", "was-closed", "was-open-too", "deleted":
                 client.submit(name, shards=10, **PLAN)
