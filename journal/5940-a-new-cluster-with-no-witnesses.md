@@ -21,7 +21,7 @@ Rollouts are dealt in a random order. A log showed another rollout ending 17 ms 
 ## Two more, in a later full run
 
 `test_a_new_cluster_gets_both_jobs_of_each_id` found no namesakes, and its store had one series too many. The first backup had failed for want of a quorum, and the series began 2 s later.
-We infer that the test copied the disks in between, so the cluster that went back to them knew of no series and started another. The test now waits for a backup before it copies them. Nobody else has checked that change.
+We infer that the test copied the disks in between, so the cluster that went back to them knew of no series and started another. The test now waits for a backup before it copies them. An independent reading agreed, and found the test as strict.
 
 `test_each_switch_has_new_processes_and_draws_keep_their_order` saw a draw of the first affinity run with the last one's. By reading, a draw that is taken back from one process for another goes to the end of the queue (`Crew._take_back`).
 No process held two models. That is not fixed, and the test is unchanged.
