@@ -44,7 +44,7 @@ if TYPE_CHECKING:
     from clippool.model.spend import spend
     from clippool.pooling import pool
 
-__version__ = "0.16.0"
+__version__ = "0.17.0.dev0"
 
 __all__ = [
     "EVERY_ROLLOUT",

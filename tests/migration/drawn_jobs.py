@@ -125,7 +125,10 @@ def make(client, cluster):
     answers = stories.play_all(
         cluster, {name: recorded[name]["steps"][:stop] for name, stop in stops.items()}
     )
-    assert all(answers[name] == recorded[name]["answers"][:stop] for name, stop in stops.items())
+    for name, stop in stops.items():
+        stories.check_answers(
+            {key: recorded[name][key][:stop] for key in ("steps", "answers")}, answers[name]
+        )
 
     (cluster.dir / "drawn_task.py").write_text(TASK)
     closed = client.submit("drawn", task="drawn_task:run", params={"stays_open": False}, **TASK_SPEC)

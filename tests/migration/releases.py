@@ -34,6 +34,7 @@ COMMITS = {
     "0.13.0": "4ae64b2",
     "0.14.0": "b51f3c0",
     "0.15.0": "1329b6b",
+    "0.16.0": "2663369",
 }
 NEXT = "999.0.0"  # this source, with a later version and a later format
 ROOT = Path(__file__).parents[2]

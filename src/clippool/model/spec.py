@@ -29,7 +29,7 @@ ShardName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_SHARD_NAME_C
 Seconds = Annotated[float, Meta(gt=0, le=limits.MAX_DEADLINE_S)]
 
 DEFAULT_MIN_COVERAGE = 0.98
-FORMAT = 14  # the latest format of specs, messages and records that this release knows
+FORMAT = 15  # the latest format of specs, messages and records that this release knows
 PLAN_FORMAT = 8  # before it, `rollouts_per_shard` was only the most that a shard had
 PLACING_FORMAT = 14
 
