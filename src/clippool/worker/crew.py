@@ -82,8 +82,7 @@ class Crew:
             self._give_up(draw, now)
         out: list[Spawn | Tell | Kill] = [Kill(process.id) for process in self._kills]
         self._kills.clear()
-        is_used = self.switching.is_used
-        waiting = self.switching.waiting(self.unplaced.values(), self.processes.values()) if is_used else []
+        waiting = self.switching.waiting(self.unplaced.values(), self.processes.values())
         for lane in self._lanes:
             for process in lane.tend(now, not self.is_leaving):
                 self.processes[process.id] = process
@@ -101,9 +100,9 @@ class Crew:
         return out
 
     def _deal(self, open: list[Process], waiting: list[Draw], now: float) -> None:
-        """All the unplaced draws but these, which are the last."""
-        draws = list(self.unplaced.values())[: len(self.unplaced) - len(waiting)]
-        self.unplaced = {draw.grant.id: draw for draw in waiting}
+        """All the unplaced draws but these."""
+        unplaced, self.unplaced = self.unplaced, {draw.grant.id: draw for draw in waiting}
+        draws = [draw for id, draw in unplaced.items() if id not in self.unplaced]
         if self._has_crashed:
             draws = [draw for draw in draws if not self._keep_apart(draw, open, now)]
         if len(open) == 1:

@@ -20,8 +20,9 @@ class Switching:
         self._held: dict[str, str] = {}  # by task
 
     def waiting(self, unplaced: Collection[Draw], processes: Collection[Process]) -> list[Draw]:
-        """Those of these draws that may not go to a process yet."""
-        for place, draw in enumerate(draws := list(unplaced)):
+        """Those of these draws that may not go to a process yet. One that was given back keeps its place."""
+        draws = sorted(unplaced, key=lambda draw: draw.grant.id) if self.is_used else []
+        for place, draw in enumerate(draws):
             affinity = draw.brief.affinity
             if affinity and self._held.setdefault(draw.task, affinity) != affinity:
                 if place or any(one.running or one.waiting for one in processes):
