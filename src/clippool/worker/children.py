@@ -16,12 +16,12 @@ import msgspec
 from clippool.worker import board
 from clippool.worker.killing import birth_of, kill_session
 from clippool.worker.lanes import Kill, Spawn, Tell
-from clippool.worker.messages import Detached, Ended, Event, Exited, Loaded, Record, Stalled
+from clippool.worker.messages import Detached, Ended, Event, Exited, Loaded, Printed, Record, Stalled
 from clippool.worker.printer import STDERR, STDOUT, Printer
+from clippool.worker.traces import OUTPUT_BYTES
 
 MAIN = "clippool.worker.child.main"
 READ_BYTES = 65536
-TAIL_BYTES = 32768  # of a process's output, for the traces of a crash
 STALLED_S = 1.0
 
 _records = msgspec.json.Decoder(Record).decode_lines
@@ -34,7 +34,8 @@ class _Child:
 
     def __init__(self, arguments: Sequence[str], on_ring: Callable[[], None], printer: Printer) -> None:
         self._loop, self._on_ring, self._printer = asyncio.get_running_loop(), on_ring, printer
-        self._unsent, self._unread, self.tail = bytearray(), b"", b""
+        self._unsent, self._unread = bytearray(), b""
+        self._printed: dict[int, bytes] = {}  # by running draw
         self._detached: dict[int, list[Detached]] = {}  # by running draw
         self._ticks: dict[tuple[int, str], int] = {}  # by thread, when the present stall was first seen
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
@@ -46,8 +47,12 @@ class _Child:
             files = [theirs.enter_context(their_socket).fileno(), their_journal, board.new_file()]
             theirs.callback(os.close, files[-1])
             self.board = board.board_in(files[-1])
+            self._stack = board.new_file()  # for `faulthandler`
+            ours.callback(os.close, self._stack)
+            files.append(self._stack)
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-u", "-m", MAIN, *map(str, files), *arguments],
+                env={name: value for name, value in os.environ.items() if name != "CLIPPOOL_TOKEN"},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
@@ -94,7 +99,6 @@ class _Child:
         with contextlib.suppress(BlockingIOError):
             if data := os.read(pipe, READ_BYTES):
                 self._printer.write(self._outputs[pipe], data)
-                self.tail = (self.tail + data)[-TAIL_BYTES:]
             else:
                 self._loop.remove_reader(pipe)
 
@@ -108,11 +112,15 @@ class _Child:
         except ValueError:  # the team's code has written to it
             self.kill()
             return []
-        for record in records if self._detached or b"Detached" in whole else ():
-            if isinstance(record, Detached):
+        has_any = self._detached or self._printed or b"Detached" in whole or b"Printed" in whole
+        for record in records if has_any else ():
+            if isinstance(record, Printed):
+                self._printed[record.id] = (self._printed.get(record.id, b"") + record.text)[-OUTPUT_BYTES:]
+            elif isinstance(record, Detached):
                 self._detached.setdefault(record.id, []).append(record)
             elif isinstance(record, Ended):
                 self._detached.pop(record.id, None)
+                self._printed.pop(record.id, None)
         return records
 
     def stall(self, now: float) -> Stalled | None:
@@ -155,8 +163,10 @@ class _Child:
         with self.process:
             notes = self.board
         holder = notes[board.LEAVER] or (0 if notes[board.THREADS] else notes[board.HOLDER])
-        output = self.tail.decode(errors="replace")
-        return Exited(self.process.returncode, int(holder), bool(notes[board.STRAYS]), output)
+        self._printer.write(STDERR, stack := os.pread(self._stack, READ_BYTES, 0).rstrip(b"\0"))
+        os.close(self._stack)
+        code, has_strays = self.process.returncode, bool(notes[board.STRAYS])
+        return Exited(code, int(holder), has_strays, self._printed, stack.decode(errors="replace"))
 
 
 class Children:

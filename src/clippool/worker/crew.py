@@ -35,7 +35,7 @@ from clippool.worker.messages import (
 )
 from clippool.worker.streaks import MIN_PROBES
 from clippool.worker.switching import Switching
-from clippool.worker.traces import output_of, overran, trace_of
+from clippool.worker.traces import overran, trace_of
 
 DOUBT_S = 5.0  # in place of SIGNAL_S, if a subprocess is seen to have been ended by another's signal
 PROBE_S = 2.0  # for which a new kind of error is kept back, in case its process proves spoilt
@@ -309,12 +309,15 @@ class Crew:
             is_alone = len(process.running) == 1 and not (process.stuck or exit.has_strays)
             culprit = next(iter(process.running)) if is_alone else exit.holder
         suspects = [process.running[culprit]] if culprit in process.running else process.running.values()
-        for job in {draw.brief.id for draw in suspects} if not process.is_killed else ():
+        jobs = {draw.brief.id for draw in suspects}
+        for job in jobs if not process.is_killed else ():
             self._has_crashed = True
             self._crashes.note_crash(job, now)
         for id, draw in process.running.items():
             kind = _FAILED if id == culprit else _LOST
-            trace = trace_of(error, "", output_of(draw.label, exit.output))
+            is_its_stack = jobs == {draw.brief.id} and (culprit or not exit.has_strays)
+            output = exit.outputs.get(id, b"").decode(errors="ignore")
+            trace = trace_of(error, exit.stack if is_its_stack else "", output)
             self._end(draw, draw.verdict or Ended(id, now, kind, cause=Cause.CRASHED, trace=trace))
         if process.fetching and not (process.is_killed or self.is_leaving or exit.code == -signal.SIGTERM):
             self._fail_load(process, f"{error} while loading {process.fetching!r}", now)

@@ -68,6 +68,13 @@ class Linked(Struct, tag=True, array_like=True, gc=False):
     uri: str
 
 
+class Printed(Struct, tag=True, array_like=True, gc=False):
+    """For the trace of a crash. The process's own output mixes all jobs', and so is in no trace."""
+
+    id: int
+    text: bytes
+
+
 class Spent(Struct, tag=True, array_like=True, gc=False):
     job: int
     amounts: dict[str, float]
@@ -140,7 +147,7 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
     why: str
 
 
-_OfDraws = Started | Linked | Spent | Detached | Ended | Stepped | Gave | Decided
+_OfDraws = Started | Linked | Printed | Spent | Detached | Ended | Stepped | Gave | Decided
 Record = _OfDraws | Loaded | Fetching | Signalled | Spoilt
 
 
@@ -156,7 +163,8 @@ class Exited(Struct, gc=False):
     code: int  # or a signal's number, negated
     holder: int = 0  # the draw whose code was running then, if no other code was
     has_strays: bool = False  # threads of rollouts that had ended were still running
-    output: str = ""  # the last that it wrote
+    outputs: dict[int, bytes] = {}  # the end of what each running draw had printed
+    stack: str = ""  # of the thread that crashed
 
 
 Event = Record | Stalled | Exited

@@ -6,7 +6,6 @@ from clippool.wire.fleet import MAX_TRACE_BYTES
 OUTPUT_BYTES = 2048
 _ERROR_BYTES = 2048
 _CUT = "\n[...]\n"
-_CRASH = "Fatal Python error"  # how `faulthandler` begins
 
 
 def trace_of(error: str, traceback: str = "", output: str = "") -> str:
@@ -28,14 +27,6 @@ def trace_of(error: str, traceback: str = "", output: str = "") -> str:
 
 def overran(limit_s: float) -> str:
     return f"the rollout gave no score within its rollout_timeout_s of {limit_s:g}"
-
-
-def output_of(label: str, output: str) -> str:
-    """One draw's lines in a dead process's output, and where it crashed. Other lines may be another job's."""
-    before, crash, stack = output.partition(_CRASH)
-    prefix = f"[{label}] "
-    own = [line.removeprefix(prefix) for line in before.splitlines() if line.startswith(prefix)]
-    return "\n".join([*own, crash + stack[: OUTPUT_BYTES // 2]])
 
 
 def _bytes(text: str) -> bytes:

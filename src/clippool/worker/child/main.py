@@ -137,7 +137,8 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     notices, calls = Notices(note_signal), Calls(board)
     signal.signal(signal.SIGINT, on_interrupt)
     os._exit = noted_exit
-    faulthandler.enable(os.dup(2), all_threads=False)
+    faulthandler.enable(files[3], all_threads=False)
+    os.register_at_fork(after_in_child=lambda: faulthandler.enable(2, all_threads=False))
     label_output()
     watch_commands()
     calls.watch(ProcessPoolExecutor)
@@ -162,4 +163,4 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
 
 
 if __name__ == "__main__":
-    main([int(file) for file in sys.argv[1:4]], int(sys.argv[4]), sys.argv[5:])
+    main([int(file) for file in sys.argv[1:5]], int(sys.argv[5]), sys.argv[6:])

@@ -10,6 +10,7 @@ import sys
 from typing import Any
 
 from clippool.worker.child.run import Run, current_run
+from clippool.worker.messages import Printed
 from clippool.worker.printer import STDERR, STDOUT, write_all
 from clippool.worker.traces import OUTPUT_BYTES
 
@@ -44,7 +45,11 @@ class _Labelled(io.BufferedIOBase):
         text = run.line.pop(self._file, b"") + data
         end = len(text) if len(text) > MAX_LINE_BYTES else max(text.rfind(b"\n"), text.rfind(b"\r")) + 1
         run.line[self._file] = text[end:]
-        _put_lines(self._file, run, text[:end])
+        if end:
+            _put_lines(self._file, run, text[:end])
+            with run.journal.lock:
+                if not run.has_ended:
+                    run.journal.write(Printed(run.id, text[:end][-OUTPUT_BYTES:]))
         return len(data)
 
 
