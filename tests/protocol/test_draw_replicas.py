@@ -19,7 +19,7 @@ from clippool.model.spec import Metric
 from clippool.protocol.consensus.state import State
 from clippool.protocol.draws.answers import on_claim, on_get_draws
 from clippool.protocol.draws.batches import Outcome
-from clippool.protocol.draws.claims import held_in
+from clippool.protocol.draws.claims import Reading, held_in
 from clippool.protocol.draws.intake import take_write
 from clippool.protocol.ingest import memory
 from clippool.protocol.job.comparing import from_bitmap
@@ -30,6 +30,7 @@ from clippool.protocol.messages import (
     Accepted,
     Claim,
     Copy,
+    Decide,
     GetDraws,
     Nothing,
     Promise,
@@ -41,7 +42,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws._rows import BLOCK
-from clippool.protocol.reports.values import Reports
+from clippool.protocol.reports.values import RedoDecision, Reports
 from clippool.protocol.sync.replay import replay
 from clippool.server.reading import with_progress
 from tests.protocol import cluster as plain
@@ -553,3 +554,13 @@ def test_a_write_with_an_unreadable_runner_changes_nothing():
     assert not cluster.job(A).table.draws.count
     write.runners = runners
     assert [*take_write(cluster.replicas[A], write, 0).outcomes] == [TAKEN]
+
+
+def test_a_lifted_seal_begins_no_generation_for_the_next_leader():
+    cluster = Cluster.with_job()
+    for name in NAMES:
+        cluster.replicas[name].on_decide(Decide(KEY, 1, RedoDecision()), 0)
+    cluster.redo([(0, 0)])
+    loaded = Reading(cluster.job(A).entry, 2, [cluster.claim(name, 2) for name in (A, B)]).loaded()
+    assert (len(cluster.job(A).redos), loaded.generation) == (2, 1)
+    assert cluster.write([A], [Row(0)], epoch=2, generation=loaded.generation) == [TAKEN]

@@ -24,6 +24,7 @@ from clippool.node.backup.packs import Piece, Standing, only
 from clippool.node.backup.reach import Reach
 from clippool.protocol.job.verdicts import OWN_REDO, kept_out
 from clippool.protocol.messages import Copy, encode
+from clippool.protocol.reports.generations import generation_of
 from clippool.protocol.reports.reruns import as_forgotten
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
@@ -67,7 +68,7 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     if steps in (len(saved), len(latest)):
         steps = len(saved)
     else:  # the cluster has decided other redos, under which later generations mean something else
-        generation = sum(bool(one.request) for one in saved[:steps])
+        generation = generation_of(saved[:steps])
         reports = [only(some, some.array["generation"] <= generation) for some in reports]
         # The service's own requests are named for their generations, and it asks again for what it needs.
         asked = [one for one in asked if not one.request.startswith(OWN_REDO)]

@@ -31,6 +31,7 @@ from clippool.protocol.register import Proposal, Register
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.sent import as_stored_before_rows
+from clippool.protocol.reports.generations import generation_of
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.tables import WHOLE, Table, Tables, gate_dtype
@@ -520,7 +521,7 @@ class State:
             job.take_age(copy.age_s, now)
             if is_new:
                 job.resume(now)
-            job.take_note(replace(copy.note, generation=sum(bool(one.request) for one in copy.redos)), now)
+            job.take_note(replace(copy.note, generation=generation_of(copy.redos)), now)
         elif job.entry and copy.register:
             self._keep_taken_over(job.table, job.entry, copy.register, now)
         if copy.register and not copy.register.is_empty and job.step == bool(copy.entry) + len(copy.redos):

@@ -35,6 +35,7 @@ from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.messages import Claimed, HeldDraws, Write
 from clippool.protocol.reports.draws.ages import runners_ahead, scored, to_forget, without
 from clippool.protocol.reports.draws.voiding import void_rows
+from clippool.protocol.reports.generations import generation_of
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.values import Entry
 
@@ -73,7 +74,7 @@ class Reading:
     def __init__(self, entry: Entry, epoch: int, held: Sequence[HeldDraws]) -> None:
         self._entry, self._epoch, self._held = entry, epoch, held
         self._layout, self._redos = Layout.of(entry.spec), held[0].redos
-        self.generation, self.metrics = len(self._redos), len(entry.spec.metric_names) or 1
+        self.generation, self.metrics = generation_of(self._redos), len(entry.spec.metric_names) or 1
         self._firsts = [_flags(one.first_scored, self._layout.rollouts) for one in held]
         self._agree = all(one.others.rows == held[0].others.rows for one in held)
         self._others = held[0].others if self._agree else merged(*(one.others for one in held))

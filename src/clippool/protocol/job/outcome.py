@@ -35,6 +35,7 @@ from clippool.protocol.reports.drawn import STILL_RUNNING
 from clippool.protocol.reports.draws.sent import has_sent
 from clippool.protocol.reports.failed_draws import errors_in
 from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.generations import by_generation
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.redone import shards_of, unpack_ranges
 from clippool.protocol.reports.reruns import Failed, failed_before, have_failed
@@ -72,10 +73,9 @@ def _iso_second(at_s: int) -> str:
 
 
 def redone(redos: list[RedoDecision]) -> list[Redone]:
-    asked_for = [redo for redo in redos if redo.request]
     return [
         Redone(generation, shards_of(one), one.workers, *map(unpack_ranges, (one.rollouts, one.reopened)))
-        for generation, one in enumerate(asked_for, 1)
+        for generation, one in by_generation(redos)
     ]
 
 

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from clippool.model import limits
 from clippool.model.provenance import Provenance, Source, source_key, workers_of
+from clippool.protocol.reports.generations import by_generation
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.singles import are_rollouts
 from clippool.protocol.reports.values import CONFLICTING, RedoDecision
@@ -34,7 +35,7 @@ class Outdated(NamedTuple):
     @classmethod
     def by(cls, redos: Iterable[RedoDecision], first: int = 1, *, only_ending: bool = False) -> "Outdated":
         """`first` is the generation that the first of them began."""
-        began = enumerate((one for one in redos if one.request), first)
+        began = by_generation(redos, first)
         wanted = ((at, one) for at, one in began if (one.ends if only_ending else one.outdates))
         return cls({source_key(name): at for at, one in wanted for name in one.without})
 

@@ -21,6 +21,7 @@ from clippool.model.provenance import Provenance, source_key
 from clippool.model.rollouts import Layout
 from clippool.protocol.reports.draws.sent import have_flag, only
 from clippool.protocol.reports.draws.table import DrawTable
+from clippool.protocol.reports.generations import by_generation
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.values import RedoDecision
 
@@ -54,7 +55,7 @@ class Sieve(NamedTuple):
         return are_void & sent, are_outdated & sent & ~have_flag(rows, Sent.OUTDATED)
 
     def _without_ages(self, draws: Draws) -> Draws:
-        began = enumerate((one for one in self.redos if one.request), 1)
+        began = by_generation(self.redos)
         redos = Redos({name: at for at, one in began if one.takes_ages for name in one.without})
         if not (redos.workers and draws.rows):
             return draws
