@@ -17,7 +17,7 @@ from tests.plain_http import Api, report
 
 pytestmark = pytest.mark.integration
 
-RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12", "0.13", "0.14", "0.15"
+RELEASES = "0.4", "0.5", "0.6", "0.7", "0.8", "0.9", "0.10", "0.11", "0.12", "0.13", "0.14", "0.15", "0.16"
 WITH_ROLLOUTS = RELEASES[RELEASES.index("0.10") :]  # and with deletions, labels and a continuous backup
 
 
