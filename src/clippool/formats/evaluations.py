@@ -45,6 +45,7 @@ def evaluation_of(reports: FileReports, name: str, rules: formats.Rules) -> Eval
         found.singles = Singles(own.shard[rows], own.scores[rows], own.seconds[rows], links)
     found.suites, found.reducers = frozenset(numbered_suites(reports)), own.table.reducers or found.reducers
     found.filters, found.datasets = own.table.filters, own.table.datasets
+    found.lower_is_better = own.table.lower_is_better
     if own.table.read_inputs and not found.has_clusters:
         found.asked = asked_in(reports, own.table.read_inputs())
     if reports.plan.format == lm_eval.FORMAT and not rules.shard_by:

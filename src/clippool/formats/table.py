@@ -66,6 +66,7 @@ class Table:
         frozenset()
     )  # lm-eval's that its scores are of, and "" if each is its task's first
     datasets: dict[str, str] = field(default_factory=dict)  # of lm-eval's tasks that it has whole: a digest
+    lower_is_better: frozenset[str] = frozenset()  # the metrics of which its harness says so
     notes_on_rows: Callable[["Table"], list[str]] | None = None  # of those that are selected in the end
     read_epochs: Callable[[], "Table"] | None = None  # if its rows are reduced ones
     read_inputs: Callable[[], list[str]] | None = None  # what each row's task asked, or ""

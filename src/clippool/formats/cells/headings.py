@@ -5,7 +5,7 @@ from functools import lru_cache
 
 from clippool.formats.plan import Plan
 from clippool.formats.rules import Rules
-from clippool.formats.table import plain
+from clippool.formats.table import Table, plain
 
 SPREADS = ("precision", "stderr", "variance")
 VALUES = ("estimate", *SPREADS, "n", "score")  # each metric has its own
@@ -77,3 +77,7 @@ def likely_role(heading: str, rules: Rules) -> str | None:
     if word in OUTCOMES:
         return "outcome"
     return STANDARD.get(word) or next((role for role, words in FALLBACKS.items() if word in words), None)
+
+
+def headings_of(table: Table, rules: Rules, *roles: str) -> list[str]:
+    return [heading for heading in table.columns if likely_role(heading, rules) in roles]

@@ -3,13 +3,14 @@
 from typing import Any
 
 from clippool.formats.cells.headings import OUTCOMES, SPREADS, STANDARD, VALUES
+from clippool.formats.cells.numbers import BLANKS
 from clippool.formats.plan import Headings
 from clippool.formats.rules import Rules
-from clippool.formats.table import Table, listed, plain, shown
+from clippool.formats.table import Table, labels_of, listed, plain, shown
 from clippool.model import limits
 from clippool.model.errors import Invalid
 
-_VERDICTS = {"", "0", "1", "true", "false"}
+_VERDICTS = {*BLANKS, "nan", "0", "1", "true", "false"}
 
 Columns = dict[str, Headings]  # of one metric: by "score", or by "estimate", "n" and a spread
 
@@ -97,7 +98,7 @@ def _by_default(table: Table, unnamed: Columns, offered: dict[str, Columns]) -> 
         return {"": unnamed} if unnamed else offered
     outcomes = [found for word in OUTCOMES if (found := table.find(word)) and _is_pass_fail(table, found)]
     if only := table.find("reward") or (outcomes[0] if len(outcomes) == 1 else ()):
-        return {only[0]: {"score": only}}
+        return {plain(only[0]).replace("is", "is_", 1): {"score": only}}  # however its heading is spelt
     if not table.columns:
         raise NoScores("there are no reports or scores in it")
     raise NoScores(
@@ -113,7 +114,9 @@ def _hint(table: Table) -> str:
 
 def _is_pass_fail(table: Table, headings: Headings) -> bool:
     """A column such as `passed` may also count tests."""
-    return {text.lower().removesuffix(".0") for text in table.labels(headings).texts} <= _VERDICTS
+    if list in set(map(type, cells := table.merged(headings))):
+        cells = [one for cell in cells for one in (cell if type(cell) is list else [cell])]
+    return {text.lower().removesuffix(".0") for text in labels_of(cells).texts} <= _VERDICTS
 
 
 def _estimates(table: Table, columns: Columns) -> list[Any]:

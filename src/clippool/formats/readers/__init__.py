@@ -13,6 +13,7 @@ from clippool.formats.readers import (
     folders,
     gym,
     harbor,
+    indexes,
     inspect_archive,
     inspect_log,
     json_text,
@@ -20,6 +21,7 @@ from clippool.formats.readers import (
     parquet,
     promptfoo,
     records,
+    summaries,
     swe_bench,
     tau2,
     totals,
@@ -87,7 +89,9 @@ def _contents(sources: Sequence[Source], rules: Rules) -> tuple[str, dict[Source
         )
     if tables := found.pop(PLAIN.format, None):
         found |= (
-            {PLAIN.format: kept} if (kept := folders.with_rollouts(tables, rules, notes, bool(found))) else {}
+            {PLAIN.format: kept}
+            if (kept := summaries.with_rollouts(tables, rules, notes, bool(found)))
+            else {}
         )
     if len(found) > 1:
         kinds = (f"{next(iter(files)).name} has {kind}" for kind, files in found.items())
@@ -159,7 +163,7 @@ def _load(source: Source, rules: Rules, notes: list[str], is_alone: bool) -> tup
         raise Torn("its only record is cut short")
     if lm_eval.is_sample(first):
         return lm_eval.FORMAT, lm_eval.load(found, source)
-    if lm_eval.is_totals(first):
+    if indexes.is_totals(first):
         return _TOTALS, None
     return PLAIN.format, totals.without_totals(records.table_of(found, rules), rules)
 

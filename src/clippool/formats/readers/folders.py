@@ -1,4 +1,4 @@
-"""Several tables as one. A run's folder may also hold its config, its summaries, and copies of its files."""
+"""Several tables as one. A run's folder may also hold copies of its files."""
 
 import re
 from collections import Counter, defaultdict
@@ -7,76 +7,15 @@ from itertools import chain, combinations, product
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.cells.headings import likely_role, words_in
+from clippool.formats.cells.headings import headings_of, likely_role, words_in
 from clippool.formats.planning.metrics import NoScores, find_metrics
-from clippool.formats.readers.sources import Source, naming
 from clippool.formats.rules import Rules
 from clippool.formats.table import FILE, Table, join, listed, plain, shown
 from clippool.model.errors import Invalid
 
-_SUMMARY = re.compile(r"summar(y|ies)|aggregated?|metrics|stat(istic)?s|totals?|leaderboard|overview|overall")
 _TIME = re.compile(r"time(stamp)?|duration|latency|elapsed|seconds|started|finished|ended")
 _MIN_TIME_DIGITS = 4  # other than 0. A time limit has fewer
 _MIN_COPY_ROWS = 20  # smaller files may be alike by chance
-
-
-def _headings(table: Table, rules: Rules, *roles: str) -> list[str]:
-    return [heading for heading in table.columns if likely_role(heading, rules) in roles]
-
-
-def _task_ids(table: Table, rules: Rules) -> set[str]:
-    return {
-        text
-        for one in _headings(table, rules, "task", "shard")
-        for text in table.labels((one,)).texts
-        if text
-    }
-
-
-def with_rollouts(
-    tables: dict[Source, Table], rules: Rules, notes: list[str], has_harness: bool
-) -> dict[Source, Table]:
-    """Without the files that were found in a folder and hold no rollouts of their own."""
-    if not has_harness and len(tables) == 1:
-        return tables
-    scored, errors = {}, []
-    for source, table in tables.items():
-        try:
-            with naming([source]):
-                find_metrics(table, rules)
-            scored[source] = table
-        except NoScores as error:
-            errors.append((len(table), error))
-            if not source.in_folder:
-                raise
-    if not (scored or has_harness):
-        raise max(errors, key=lambda one: one[0])[1]
-    summaries = {one for one in scored if any(map(_SUMMARY.fullmatch, words_in(PurePath(one.name).stem)))}
-    main = {one: scored[one] for one in scored if one not in summaries} or ({} if has_harness else scored)
-    names, headings = {PurePath(one.name).name for one in main}, Counter[str]()
-    for table in main.values():
-        headings.update(dict.fromkeys(map(plain, _headings(table, rules, "task", "shard")), len(table)))
-    rows, largest = sum(map(len, main.values())), max(map(len, main.values()), default=0)
-    known = set[str]().union(*(_task_ids(one, rules) for one in main.values() if len(main) < len(tables)))
-
-    def is_kept(source: Source, table: Table) -> bool:
-        own = _headings(table, rules, "task", "shard")
-        has_usual_ids = any(2 * headings[plain(heading)] > rows for heading in own)
-        if source not in scored:  # a rollout that crashed may have a record like the others, with no score
-            is_new = known.isdisjoint(_task_ids(table, rules)) and (len(table) > 1 or largest == 1)
-            return has_usual_ids and (is_new or PurePath(source.name).name in names)
-        if source not in main:
-            return has_usual_ids and not _task_ids(table, rules) <= known
-        if len(table) == 1:
-            return not has_harness and (has_usual_ids or (largest == 1 and bool(own or not headings)))
-        return bool(own) or not (has_harness or (headings and _headings(table, rules, "group")))
-
-    kept = {
-        source: table for source, table in tables.items() if not source.in_folder or is_kept(source, table)
-    }
-    if others := dict.fromkeys(PurePath(one.name).name for one in tables if one not in kept):
-        notes.append(f"left out the files that are summaries or have no scores: {listed(others)}")
-    return kept
 
 
 def joined(tables: dict[str, Table], rules: Rules, notes: list[str]) -> Table:
@@ -98,14 +37,15 @@ def _layout(table: Table, rules: Rules) -> str | None:
         return None
     has_lists = "score" in columns and list in set(map(type, table.merged(columns["score"])))
     rows = "lists of scores" if has_lists else "scores" if "score" in columns else "reports"
-    ids = next((f"a {role}" for role in ("shard", "task") if _headings(table, rules, role)), "no shard")
+    ids = next((f"a {role}" for role in ("shard", "task") if headings_of(table, rules, role)), "no shard")
     return f"{rows}{f' of {shown(name)}' if name else ''} with {ids} column"
 
 
 def _without_copies(tables: dict[str, Table], rules: Rules, notes: list[str]) -> dict[str, Table]:
     """Without each file whose rows are all in another, in whatever format or order."""
     if not rules.repeats and all(
-        _headings(one, rules, "rollout") and _headings(one, rules, "task", "shard") for one in tables.values()
+        headings_of(one, rules, "rollout") and headings_of(one, rules, "task", "shard")
+        for one in tables.values()
     ):
         return tables  # a repeated rollout counts once in any case
     rows = {name: Counter(_hashes(table, list(table.columns))) for name, table in tables.items()}
@@ -163,7 +103,7 @@ def _is_export(tables: dict[str, Table], name: str, original: str, rules: Rules)
         first, second = (Counter(_hashes(one, list(only(one, words).columns))) for one in pair)
         return first == second
 
-    ids = set(map(plain, _headings(pair[0], rules, "task", "shard"))) & shared
+    ids = set(map(plain, headings_of(pair[0], rules, "task", "shard"))) & shared
     if not (all(scores) and ids and needed <= shared and agree(needed | ids)):
         return False
     for table in pair:
@@ -192,10 +132,10 @@ def _is_copy(tables: dict[str, Table], name: str, original: str, rules: Rules, i
     if any(len(re.findall("[1-9]", str(time))) >= _MIN_TIME_DIGITS for time in times):
         return True
     own, others = (_hashes(one, list(one.columns)) for one in pair)
-    own_ids, other_ids = (_hashes(one, _headings(one, rules, "task", "shard", "run")) for one in pair)
+    own_ids, other_ids = (_hashes(one, headings_of(one, rules, "task", "shard", "run")) for one in pair)
     has_whole_tasks = sum(map(set(own_ids).__contains__, other_ids)) == len(table)
     is_alike = len(table) > 1 and (has_whole_tasks or (own == others[: len(own)] and len(set(own)) > 1))
-    if is_alike and _headings(table, rules, "run"):
+    if is_alike and headings_of(table, rules, "run"):
         return True
     if rules.repeats or (is_merged and own_ids):  # if one file just joins the others, the mean is the same
         return not rules.repeats

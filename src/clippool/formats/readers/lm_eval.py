@@ -52,11 +52,6 @@ def is_sample(record: dict[str, Any]) -> bool:
     return "doc_id" in record and ("resps" in record or "filtered_resps" in record or "metrics" in record)
 
 
-def is_totals(record: dict[str, Any]) -> bool:
-    tasks = record.get("results")
-    return type(tasks) is dict and all(type(one) is dict and "score" not in one for one in tasks.values())
-
-
 def load(records: Documents, source: Source) -> Task:
     named = _FILE_NAME.fullmatch(source.path.name) if source.path else None
     if not source.path or not named:
@@ -165,9 +160,19 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
     firsts = {_filter_of(record) for task in tasks.values() for record in task.records.values[:1]}
     table.filters = frozenset(chosen | {""} if chosen == firsts else chosen)
     table.datasets = _datasets(tasks.values())
+    table.lower_is_better = frozenset(name for name in metrics if _is_lower_better(name, kept, table.notes))
     if not rules.group_by:
         _follow_group(table, metrics[0], kept, given.values())
     return table
+
+
+def _is_lower_better(metric: str, documents: list[_Document], notes: list[str]) -> bool:
+    tasks = {one.task.name: one.task.totals or {} for one in documents if metric in one.scores}
+    ways = {((own.get("higher_is_better") or {}).get(name) or {}).get(metric) for name, own in tasks.items()}
+    if False in ways:
+        whose = "only some tasks, so their mean has no better end" if True in ways else "these tasks"
+        notes.append(f"the harness says that lower is better for {shown(metric)} in {whose}")
+    return False in ways and True not in ways
 
 
 def _datasets(tasks: Iterable[Task]) -> dict[str, str]:

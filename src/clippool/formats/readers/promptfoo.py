@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+from collections import Counter
 from dataclasses import replace
 from typing import Any
 
@@ -14,6 +15,12 @@ from clippool.formats.table import Table
 FORMAT = "promptfoo results"
 _ERROR = 2  # a `failureReason`: the provider or a grader failed, and not an assertion
 _MAX_LABEL_CHARS = 60
+_NAMING = {
+    "description",
+    "vars",
+    "assert",
+    "metadata",
+}  # of a test: what its name covers, and what changes nothing
 
 Record = dict[str, Any]
 
@@ -45,6 +52,7 @@ def read(files: dict[str, Documents], rules: Rules) -> Table:
     runs = {one["id"]: one["evalId"] for one in every if one["evalId"]}
     for one in every:
         one["evalId"] = one["evalId"] or runs.get(one["id"])
+    _tell_apart(every)
     names = [name for name in ("score", "success") if any(name in one for one in every)]
     columns = {"task": ("test",), "rollout": ("id",), "run": ("evalId",)}
     plan = Plan(format=FORMAT, columns={**columns}, metrics={name: {"score": (name,)} for name in names})
@@ -89,5 +97,22 @@ def _test_of(result: Record, at: int) -> str:
     if not any(content):
         return str(result.get("testIdx", at))
     label = " ".join(str(case.get("description") or " ".join(map(str, given.values()))).split())
-    digest = hashlib.sha256(json.dumps(content, sort_keys=True).encode()).hexdigest()
-    return f"{label[:_MAX_LABEL_CHARS]} {digest[:12]}"
+    return f"{label[:_MAX_LABEL_CHARS]} {_digest(content)}"
+
+
+def _tell_apart(rows: list[Record]) -> None:
+    """Tests of one run that share a name may differ in the rest, such as `providerOutput` or `options`.
+
+    Only then is the rest in their names, so that two runs of the same tests pair although it changes.
+    """
+    cases = (row.get("testCase") or {} for row in rows)
+    rests = [_digest({key: one for key, one in case.items() if one and key not in _NAMING}) for case in cases]
+    kinds = {(row["evalId"], row["test"], rest) for row, rest in zip(rows, rests, strict=True)}
+    shared = {test for (_, test), count in Counter(kind[:2] for kind in kinds).items() if count > 1}
+    for row, rest in zip(rows, rests, strict=True):
+        if row["test"] in shared:
+            row["test"] += f" {rest}"
+
+
+def _digest(content: Any) -> str:
+    return hashlib.sha256(json.dumps(content, sort_keys=True).encode()).hexdigest()[:12]

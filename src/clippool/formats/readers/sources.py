@@ -11,12 +11,11 @@ from io import BufferedReader, BytesIO
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, cast
 
+from clippool.formats.readers.indexes import LM_EVAL_RESULTS, is_index
 from clippool.formats.table import listed
 from clippool.model.errors import Invalid
 
 _SUFFIXES = (".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".eval", ".parquet")
-# What the harnesses keep beside their logs: totals and indexes, with no samples.
-_SUMMARIES = ("results_????-??-??T*.json", "logs.json", "listing.json", "eval-set.json")
 
 
 class Torn(Invalid):
@@ -103,9 +102,10 @@ def _is_harbor_trial(folder: Path) -> bool:
 
 def _in_folder(folder: Path, notes: list[str]) -> list[Path]:
     found = list(_walk(folder, set(folder.resolve().parents), notes))
-    files = [path for path in found if not any(fnmatch(path.name, pattern) for pattern in _SUMMARIES)]
+    indexes = set(filter(is_index, found))
+    files = [path for path in found if path not in indexes]
     times = {path.stem.rpartition("_")[2] for path in files}
-    results = (path for path in found if fnmatch(path.name, _SUMMARIES[0]))
+    results = (path for path in sorted(indexes) if fnmatch(path.name, LM_EVAL_RESULTS))
     if alone := [path.name for path in results if path.stem.rpartition("_")[2] not in times]:
         notes.append(f"left out the runs that have results and no samples: {listed(alone)}")
     if others := [path.name for path in files if path.suffix.lower() not in _SUFFIXES]:

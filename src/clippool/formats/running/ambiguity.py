@@ -99,6 +99,8 @@ def _check_rows(rollouts: Rollouts, rules: Rules) -> None:
         is_guess = not (rules.named.keys() & {"task", "shard"} or rules.numbers or plan.of("rollout"))
         if is_guess and plain(plan.naming[0]) in ("task", "taskname"):
             _check_tasks_are_no_suites(rollouts)
+        if not (rules.named.keys() & {"task", "shard"} or rules.numbers):
+            _check_no_rival_ids(rollouts)
         _check_ids_do_not_restart(rollouts)
         _check_tries_go_on_after_a_pass(rollouts, rows, combined(shard, rollouts.task.code[rows]))
         _check_no_column_parts_tasks(rollouts, rows, combined(shard, rollouts.task.code[rows]))
@@ -248,6 +250,26 @@ def _check_tasks_are_no_suites(rollouts: Rollouts) -> None:
             )
 
 
+def _is_rival(heading: str, naming: Headings) -> bool:
+    """Whether a column is as likely to name the tasks as the one that was taken. A sample may be a draw."""
+    if (taken := plain(naming[0])) not in LOOSE_IDS:
+        return False
+    return _suggests(heading)[0] or bool(taken.startswith("sample") and _ID.fullmatch(plain(heading)))
+
+
+def _check_no_rival_ids(rollouts: Rollouts) -> None:
+    """Of two ids that cross, one may name the questions and the other number each one's samples."""
+    table, shard, naming = rollouts.table, rollouts.shard, rollouts.plan.naming
+    for headings in _unread(rollouts):
+        if _is_rival(headings[0], naming):
+            other = combined(rollouts.group.code, table.labels(headings).code)
+            if distinct(shard, other) * passes.MOST >= max(distinct(shard), distinct(other)):
+                raise Invalid(
+                    f"{shown(naming[0])} and {shown(headings[0])} each have several values of the other, and "
+                    "either may name the tasks. Choose with --column task=NAME"
+                )
+
+
 def _check_no_task_repeats(rollouts: Rollouts) -> None:
     """Each row is a shard. If a column shows that rows share a task, the interval would be too narrow."""
     table, plan = rollouts.table, rollouts.plan
@@ -256,7 +278,7 @@ def _check_no_task_repeats(rollouts: Rollouts) -> None:
     within = combined(rollouts.run.code, rollouts.rollout.code)
     for headings in _unread(rollouts):
         is_task, is_id = _suggests(headings[0])
-        if is_task or (not plan.naming and (is_id or within.any())):
+        if is_task or (_is_rival(headings[0], plan.naming) if plan.naming else is_id or within.any()):
             labels = table.labels(headings)
             sizes = np.bincount(labels.code)
             usual = int(np.bincount(sizes).argmax())
