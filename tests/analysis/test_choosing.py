@@ -37,7 +37,7 @@ def test_a_job_that_is_named_is_never_left_out():
         split(found, "benchmark", file={})
 
 
-def test_one_benchmark_makes_one_table_that_awaits_only_its_own_jobs():
+def test_a_benchmarks_table_awaits_only_its_own_jobs():
     found = [
         job("redone", from_job="cancelled", benchmark="x"),
         job("cancelled", "cancelled", from_job="first", benchmark="x"),
@@ -46,7 +46,8 @@ def test_one_benchmark_makes_one_table_that_awaits_only_its_own_jobs():
     ]
     how = split(found)
     [part] = how.parts.values()
-    assert (how.within, part.jobs, [one.job for one in part.absent]) == ([], ["redone"], ["x"])
+    assert (how.within, part.jobs, [one.job for one in part.absent]) == (["benchmark"], ["redone"], ["x"])
+    assert how.pending == [("y",)] and split(found[:-1]).within == []
 
 
 @pytest.mark.parametrize(

@@ -137,4 +137,4 @@ def test_split_paths_are_read_together_and_unlike_jobs_are_pointed_out(tmp_path)
         ]
         (tmp_path / suite).write_text(as_csv("model,suite,task_id,score", rows))
     out = run("rank", tmp_path / "x", tmp_path / "y", "--split-by", "model")[1]
-    assert "overall: b is best" in out and "have 58 to 60 tasks" in out
+    assert "overall: no leader" in out and "have 58 to 60 tasks" in out

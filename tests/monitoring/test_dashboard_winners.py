@@ -262,3 +262,18 @@ def test_every_badge_has_the_contrast_that_small_text_needs(page, cluster, schem
         linear = np.where(colours <= 0.04045, colours / 12.92, ((colours + 0.055) / 1.055) ** 2.4)
         dark, light = sorted(linear @ [0.2126, 0.7152, 0.0722] + 0.05)
         assert light / dark >= 4.5, kind
+
+
+def test_a_pending_benchmark_and_a_job_that_was_cut_short_are_marked(page, cluster, client, name):
+    score(client, f"{name}-good", 0.8, model="good", benchmark="x")
+    client.submit(f"{name}-later", shards=30, deadline_s=600, labels={"model": "good", "benchmark": "y"})
+    labels = {"model": "poor", "benchmark": "x"}
+    short = client.submit(f"{name}-poor", shards=30, min_coverage=0.5, deadline_s=600, labels=labels)
+    with client.reporter("w") as reporter:
+        reporter.report_many(short.id, range(18), np.linspace(0.2, 0.3, 18), 1e4, 20)
+    short.close()
+    short.result(60)
+    sign_in(page, cluster, f"rank?search={name}")
+    expect(page.get_by_text("no job of theirs is final yet: y")).to_be_visible()
+    expect(region(page, "The best on each").locator("[data-label=On]")).to_have_text(["x (highest first)"])
+    expect(region(page, "Ranks").get_by_text("18 of 30 tasks")).to_be_visible()

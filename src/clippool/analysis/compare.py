@@ -112,6 +112,7 @@ class Comparison(Difference, frozen=True, kw_only=True):
     doubted_workers: list[str] = []  # the interval also holds the difference without them
     versions_a: list[str] = []  # of the task's code, if both jobs' are known and they differ
     versions_b: list[str] = []
+    lower_is_better: bool = False  # a harness says so of the first metric
 
     @property
     def other_code(self) -> str | None:
@@ -207,6 +208,7 @@ def comparison(
         **({"paired_by": "shard"} | pairing if headline.paired else _apart(x, y, why)),
         unbounded=with_tasks and _is_unbounded(x, y, lead, headline),
         uncompared_metric=skipped,
+        lower_is_better=x.prefers_lower(lead[0]) or y.prefers_lower(lead[1]),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
         **_other_versions(a, b),
@@ -399,7 +401,8 @@ def _with_looks(found: Difference, stops: list[tuple[Job, Stop]], unmet: float) 
 def _how_it_stopped(job: Job) -> str | None:
     if not job.spec.stop or not (stop := final_result(job).stop):
         return None
-    where = f"stopped at {stop.shards:,} of" if stop.shards < job.spec.shards else "ran all"
+    read = final_result(job).shards_at_stop
+    where = f"stopped at {read:,} of" if read < job.spec.shards else "ran all"
     return (
         f"{job.id} {where} {job.spec.shards:,} shards: {stop.finding(job.spec.stop)}. "
         "Only the first metric's interval allows for its looks."

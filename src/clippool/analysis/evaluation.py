@@ -92,6 +92,7 @@ class Evaluation:
         # What became of each task's epochs, by suite, where that is known. "" is every suite.
         self.reducers = {"": reducer} if (reducer := reducer_of(job.spec)) else {}
         self.filters, self.datasets = filters_of(job.spec), datasets_of(job.spec)
+        self.lower_is_better = frozenset[str]()  # the metrics of which its harness says so
         self.epochs: Evaluation | None = None  # the same run before its epochs were reduced
         self.job_names: Sequence[str] = ()  # as in `Tasks`
         self.asked = Asked.of_job(job.spec)
@@ -193,6 +194,9 @@ class Evaluation:
         if metric and metric not in names:
             raise Invalid(f"{self.job.id} has no metric named {metric!r}; it has {names or 'one, unnamed'}")
         return names.index(metric) if metric else 0
+
+    def prefers_lower(self, metric: str | None) -> bool:
+        return (metric or next(iter(self.job.spec.metrics or [""]))) in self.lower_is_better
 
     def side(self, metric: str | None, doubted: frozenset[str] = frozenset()) -> Side | None:
         if (key := (self._with_own(doubted), self.place_of(metric))) not in self._sides:

@@ -36,6 +36,7 @@ def gate(
     if not 0 <= margin < math.inf:
         raise Invalid(f"the margin must be a number from 0 up, in the metric's own unit, not {margin}")
     margin = float(margin)  # it may be numpy's
+    lower_is_better = lower_is_better or found.lower_is_better
     parts, limit = [*found.by_group.values(), found], margin if lower_is_better else -margin
     evidence = Evidence.of(parts)
     is_worse = holm(evidence.p_values(limit), overall_last(len(found.by_group))) < LEVEL

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
+from functools import cache
 from itertools import combinations
 from typing import Any
 
@@ -11,12 +12,12 @@ from msgspec.structs import replace
 
 from clippool.analysis.compare import Difference, check_same_reducer, comparison, figures_of
 from clippool.analysis.evaluation import Evaluation, judge_on_spare_cores
-from clippool.analysis.figures import in_groups_of
-from clippool.analysis.pairing import check_same_scale
-from clippool.analysis.ranking import Ranking, Standing, lead_of
+from clippool.analysis.figures import Figure, in_groups_of
+from clippool.analysis.pairing import check_same_scale, match
+from clippool.analysis.ranking import Lead, Ranking, Standing, lead_of
 from clippool.analysis.screen import screen
 from clippool.analysis.significance import LEVEL, Evidence, holm, overall_last
-from clippool.model.choosing import MAX_JOBS, Part, Split, Values, split
+from clippool.model.choosing import MAX_JOBS, LeftOut, Part, Split, Values, split
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import JobSummary
 from clippool.model.spare_cores import map_on_spare_cores
@@ -49,14 +50,22 @@ def rank(
     ways = _ways(how, lower_is_better)
     having = [at for at, own in parts.items() if any(metric in (one.job.spec.metrics or ()) for one in own)]
     ranked = having or list(parts)
+    level, is_sweep = LEVEL / len(ranked), bool(found)
     by_label = {
-        ", ".join(at): _ranking(parts[at], how.parts[at], metric, ways[at], paired, LEVEL / len(ranked))
+        ", ".join(at): _ranking(parts[at], how.parts[at], metric, ways[at], paired, level, is_sweep)
         for at in ranked
     }
+    odd = (one for own in by_label.values() for one in own.absent if one.why == "without that metric")
+    left_out = [*how.left_out, *odd]
     if not how.within:
-        return replace(by_label.popitem()[1], left_out=how.left_out)
-    lacking = [", ".join(at) for at in parts if at not in ranked]
-    return Ranking(by_label=by_label, lacking_metric=lacking, within=how.within, left_out=how.left_out)
+        return replace(by_label.popitem()[1], left_out=left_out)
+    return Ranking(
+        by_label=by_label,
+        lacking_metric=[", ".join(at) for at in parts if at not in ranked],
+        pending=list(map(", ".join, how.pending)),
+        within=how.within,
+        left_out=left_out,
+    )
 
 
 def split_of(
@@ -78,21 +87,48 @@ def _ways(how: Split, lower_is_better: bool | Collection[str]) -> dict[Values, i
     return {at: -1 if names[at] & lower else 1 for at in names}
 
 
-def _shared_metric(jobs: Sequence[Evaluation]) -> str | None:
-    """None if some job's metric has no name. It then goes with each other job's first."""
+def _leading_metrics(jobs: Sequence[Evaluation]) -> Sequence[str | None]:
+    """The one that most jobs put first, or each of those that tie.
+
+    It is None if some job's metric has no name, and can go with each other job's first.
+    """
     named = [one.job.spec.metrics for one in jobs if one.job.spec.metrics]
-    if len(named) < len(jobs) and len({next(iter(own)) for own in named}) <= 1:
-        return None
-    for name in named[0]:
-        if all(name in own for own in named):
-            return name
-    raise Conflict("the jobs have no metric in common")
+    firsts = Counter(next(iter(own)) for own in named)
+    if len(named) < len(jobs) and len(firsts) <= 1:
+        return [None]
+    support = {name: (count, sum(name in own for own in named)) for name, count in firsts.items()}
+    return sorted(name for name in support if support[name] == max(support.values()))
+
+
+def _without_odd_jobs(
+    jobs: Sequence[Evaluation], part: Part, metric: str | None, is_sweep: bool
+) -> tuple[list[Evaluation], Part]:
+    """One job that lacks the metric must not cost a sweep all of its tables."""
+    odd = [one.job for one in jobs if metric and metric not in (one.job.spec.metrics or ())]
+    if odd and not is_sweep:
+        raise Conflict(f"the jobs have no first metric in common: {odd[0].id} has none named {metric!r}")
+    absent = [
+        LeftOut(job=one.id, why="without that metric", labels=one.spec.labels or {}, owner=one.owner)
+        for one in odd
+    ]
+    ids = {one.id for one in odd}
+    return [one for one in jobs if one.job.id not in ids], part._replace(absent=[*part.absent, *absent])
 
 
 def _ranking(
-    jobs: Sequence[Evaluation], part: Part, metric: str | None, way: int, paired: bool, level: float
+    jobs: Sequence[Evaluation],
+    part: Part,
+    metric: str | None,
+    way: int,
+    paired: bool,
+    level: float,
+    is_sweep: bool,
 ) -> Ranking:
-    metric, jobs = metric or _shared_metric(jobs), sorted(jobs, key=lambda one: one.job.id)
+    jobs = sorted(jobs, key=lambda one: one.job.id)
+    metrics = [metric] if metric else _leading_metrics(jobs)
+    if not metric or (is_sweep and any(metric in (one.job.spec.metrics or ()) for one in jobs)):
+        jobs, part = _without_odd_jobs(jobs, part, metric := metrics[0], is_sweep)
+    way = -1 if any(one.prefers_lower(metric) for one in jobs) else way
     for one in jobs:
         one.place_of(metric)
         check_same_scale(jobs[0].job, one.job, (metric, metric))
@@ -126,12 +162,26 @@ def _ranking(
                 best=1 + int(wins[at, known, job].sum()),
                 worst=len(known) - int(wins[at, job, known].sum()),
                 beats=[jobs[other].job.id for other in known if wins[at, job, other]],
-                tasks=sizes[job][groups[at]] if at >= 0 else jobs[job].job.spec.shards,
+                tasks=(tasks := sizes[job][groups[at]] if at >= 0 else jobs[job].job.spec.shards),
+                counted=tasks if isinstance(figures[job], Figure) else round(figures[job].coverage * tasks),
                 labels=jobs[job].job.spec.labels or {},
                 owner=jobs[job].job.owner,
             )
             for job in known
         ]
+
+    by_id, others = {one.job.id: one for one in jobs}, cache(_with_other_tasks)
+
+    def lead(table: list[Standing], group: str | None) -> Lead:
+        first, *rest = [by_id[one.job] for one in table] or [jobs[0]]
+        unlike = None
+        if len(metrics) > 1:
+            unlike = f"their first metrics, {' and '.join(map(repr, metrics))}"
+        elif len({one.tasks for one in table}) > 1 or (
+            paired and any(group in others(first, one) for one in rest)
+        ):
+            unlike = "their tasks"
+        return lead_of(table, part, unlike)
 
     by_group = {name: table(at, [one.get(name) for one in in_groups]) for at, name in enumerate(groups)}
     return Ranking(
@@ -139,10 +189,22 @@ def _ranking(
         overall=(overall := table(-1, results)),
         by_group=by_group,
         lower_is_better=way < 0,
-        lead=lead_of(overall, part),
-        group_leads={name: lead_of(own, part) for name, own in by_group.items()},
+        lead=lead(overall, None),
+        group_leads={name: lead(own, name) for name, own in by_group.items()},
         absent=part.absent,
     )
+
+
+def _with_other_tasks(a: Evaluation, b: Evaluation) -> set[str | None]:
+    """The groups in which one job planned a task that the other did not. None is the whole job."""
+    found = set[str | None]()
+    if a.has_reports and b.has_reports:
+        matched = match(a.tasks, b.tasks)
+        for side, one in enumerate((a, b)):
+            if matched.apart(side):
+                names = list(one.job.spec.groups or ())
+                found |= {None, *(names[at] for at in set(one.group[matched.alone[side]].tolist()) if names)}
+    return found
 
 
 def _least_p(found: Difference, first: int, second: int) -> float:

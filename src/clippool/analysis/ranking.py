@@ -18,12 +18,17 @@ class Standing(msgspec.Struct, frozen=True, kw_only=True):
     worst: int
     beats: list[str]
     tasks: int = 0  # that it planned
+    counted: int = 0  # of those
     labels: dict[str, str] = {}
     owner: str | None = None
 
     @property
     def ranks(self) -> str:
         return f"{self.best}" if self.best == self.worst else f"{self.best}-{self.worst}"
+
+    @property
+    def size(self) -> str:
+        return f"{self.tasks:,}" if self.counted == self.tasks else f"{self.counted:,} of {self.tasks:,}"
 
 
 class Lead(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,6 +39,7 @@ class Lead(msgspec.Struct, frozen=True, kw_only=True):
     rivals: list[str] = []  # the other jobs that may be best, with those that have no estimate
     sentence: str
     warning: str | None = None
+    is_unsplit: bool = False  # naming the label of the benchmarks may give it a leader
 
 
 class Ranking(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,6 +51,7 @@ class Ranking(msgspec.Struct, frozen=True, kw_only=True):
     by_label: dict[str, "Ranking"] = {}  # in place of the tables, if the jobs were ranked within a label
     lower_is_better: bool = False
     lacking_metric: list[str] = []  # what `by_label` leaves out, since none of its jobs has the metric
+    pending: list[str] = []  # what it leaves out, since none of its jobs is final yet
     lead: Lead | None = None  # of `overall`
     group_leads: dict[str, Lead] = {}
     absent: list[LeftOut] = []  # jobs that would be in these tables, if they had an estimate
@@ -74,21 +81,34 @@ class Ranking(msgspec.Struct, frozen=True, kw_only=True):
         return [{"table": name} | msgspec.structs.asdict(one) for name, own in self.tables() for one in own]
 
     def __str__(self) -> str:
-        return "\n".join(
+        tables = (
             f"{title}: {'. '.join(filter(None, [lead, warning]))}"
-            + "".join(f"\n  {one.ranks:<7} {one.job}  {one.estimate:.4g}" for one in table)
+            + "".join(f"\n  {one.ranks:<7} {one.job}  {one.estimate:.4g}{_if_short(one)}" for one in table)
             for title, table, lead, warning in self.judged()
         )
+        return "\n".join([*tables, *(f"{name}: no job is final yet" for name in self.pending)])
 
 
-def lead_of(table: list[Standing], part: Part) -> Lead:
-    """A running or incomplete job may be the best. A cancelled one was withdrawn."""
+def _if_short(one: Standing) -> str:
+    return f"  ({one.size} tasks)" * (one.counted < one.tasks)
+
+
+def lead_of(table: list[Standing], part: Part, unlike: str | None) -> Lead:
+    """A running or incomplete job may be the best. A cancelled one was withdrawn.
+
+    `unlike` is what the jobs are known to differ in, if that leaves no leader.
+    """
     warning = _warning_of(table)
-    if part.differing:
-        sentence = (
-            f"no leader, since these jobs differ in {part.differing}, and so may be of different benchmarks"
+    if part.differing or unlike:
+        doubt = "may be of different benchmarks" if part.differing else "do not compare"
+        sentence = f"no leader, since these jobs differ in {part.differing or unlike}, and so {doubt}"
+        return Lead(
+            verdict="unknown",
+            leader=None,
+            sentence=sentence,
+            warning=warning,
+            is_unsplit=bool(part.differing),
         )
-        return Lead(verdict="unknown", leader=None, sentence=sentence, warning=warning)
     first = [one.job for one in table if one.best == 1] or [one.job for one in table]
     awaited = [one for one in part.absent if one.why != "cancelled"]
     rivals = first[1:] + [one.job for one in awaited]

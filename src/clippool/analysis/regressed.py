@@ -84,6 +84,7 @@ def regressed(
     if not 0 < rate < 1:
         raise Invalid(f"the rate of false discoveries must be between 0 and 1, not {rate}")
     names = leading(a, b, metric)
+    lower_is_better = lower_is_better or a.prefers_lower(names[0]) or b.prefers_lower(names[1])
     first, second = Outcomes(a, names[0], a.doubts_from(b)), Outcomes(b, names[1], b.doubts_from(a))
     i, j = paired_shards(a, b)[0]
     i, j = (own[(first.n[i] > 0) & (second.n[j] > 0)] for own in (i, j))

@@ -63,8 +63,12 @@ def rank(
         return
     if unlabelled := [one.job for one in found.left_out if one.why == "unlabelled"]:
         render.say(f"Not ranked, for lack of the label that names their table: {render.some(unlabelled)}")
-    if any(one.lead and one.lead.verdict == "unknown" for one in (found, *found.by_label.values())):
+    if odd := [one.job for one in found.left_out if one.why == "without that metric"]:
+        render.say(f"Not ranked, for lack of the others' metric: {render.some(odd)}")
+    if any(one.lead and one.lead.is_unsplit for one in (found, *found.by_label.values())):
         render.say("Give --within the label that names the benchmark, or '' if there is only one.")
+    if found.pending:
+        render.say(f"Not ranked, since no job of theirs is final yet: {'; '.join(found.pending)}")
     if found.lacking_metric:
         render.say(f"Not ranked, for lack of that metric: {'; '.join(found.lacking_metric)}")
     if found.metric:
@@ -75,7 +79,7 @@ def rank(
             (
                 one.ranks,
                 one.job,
-                f"{one.tasks:,}",
+                one.size,
                 render.figure(one.estimate, one.stderr),
                 render.span(one.interval, one.stderr),
             )

@@ -201,7 +201,7 @@ def _flag_fields(result: Result) -> Fields:
 def _stop_fields(result: Result, goal: Goal | None) -> Fields:
     if not (stop := result.stop) or not goal:
         return []
-    where = f"at {count(stop.shards, 'shard')}, look {stop.look} of {stop.looks}"
+    where = f"at {count(result.shards_at_stop, 'shard')}, look {stop.look} of {stop.looks}"
     fields = [("stopped" if result.closed_by == "stopped" else "ended", f"{where}: {stop.finding(goal)}")]
     if stop.difference is not None and stop.interval:
         within = span(stop.interval, stop.stderr)

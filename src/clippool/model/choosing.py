@@ -17,7 +17,7 @@ BENCHMARK, MODEL = "benchmark", "model"  # the labels that have a meaning
 
 Labels = Mapping[str, str]
 Values = tuple[str, ...]  # of the labels that jobs are ranked within
-Why = Status | Literal["replaced", "unlabelled"]
+Why = Status | Literal["replaced", "unlabelled", "without that metric"]
 
 
 class LeftOut(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,6 +42,7 @@ class Split(NamedTuple):
     within: list[str]  # empty if the jobs make one table, which needs no title
     parts: dict[Values, Part]
     left_out: list[LeftOut]
+    pending: list[Values]  # the parts that have no final job yet
 
 
 async def find(page_at: Callable[[str | None], Awaitable[JobPage]]) -> list[JobSummary]:
@@ -128,8 +129,10 @@ def split(
             ids[at], called, absent.get(at, []), _differing(own, is_guess=within is None and not names)
         )
 
-    is_one_table = within is None and len(ids) == 1
-    return Split([] if is_one_table else names, {at: part(at) for at in sorted(ids)}, others)
+    empty = sorted(at for at in absent if at is not None and at not in ids)
+    is_one_table = within is None and len(ids) == 1 and not empty
+    pending = [at for at in empty if any(one.why != "cancelled" for one in absent[at])]
+    return Split([] if is_one_table else names, {at: part(at) for at in sorted(ids)}, others, pending)
 
 
 def _differing(jobs: Sequence[JobSummary], *, is_guess: bool) -> str | None:

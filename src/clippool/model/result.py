@@ -154,3 +154,10 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     spent: dict[str, float] | msgspec.UnsetType = msgspec.UNSET
     # With `spent`, for a job with a task: draws that were cut off, and may have spent more than they told.
     unmetered_draws: int | msgspec.UnsetType = msgspec.UNSET
+    # For a job with a task: those that alone ran nearly all of it, or of its groups with some needs.
+    unchecked_workers: list[str] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def shards_at_stop(self) -> int:
+        """How far a job with a goal got. Its last look reads every shard, also those that never ran."""
+        return self.stop.shards if self.stop and self.closed_by == "stopped" else len(self.counted)

@@ -5,7 +5,7 @@
 
 import { getJobs, searchOf } from "./api.js";
 import { barredCard, barredWorkers, crewLoader } from "./barred.js";
-import { badge, card, count, figure, html, inParts, jobLink, labelOf, quiet, table, varies, varyingLabels, warning } from "./dom.js";
+import { badge, card, count, figure, html, inParts, jobLink, labelOf, quiet, table, varies, varyingLabels, warning, whole } from "./dom.js";
 import { checkbox, commonOptions, optionsForm, question } from "./question.js";
 
 const JOBS_WATCHED = 500;
@@ -77,10 +77,10 @@ function leadsCard(view, query, columns, rowOf) {
   return card("The best on each", inParts(view, "leads", rows, FIRST_ROWS, draw));
 }
 
-function entryLine({ job, why, estimate, stderr, best, worst }, { lead }, isNamed) {
+function entryLine({ job, why, estimate, stderr, best, worst, tasks, counted }, { lead }, isNamed) {
   const link = (text) => html("a", { href: `#/jobs/${job}`, title: job }, text);
   const ranks = () => badge(best === worst ? `#${best}` : `#${best}–${worst}`, best > 1 ? "" : lead.verdict === "unproven" ? "warn" : "good");
-  const shown = why ? link(badge(why)) : [link(figure(estimate, stderr)), lead.leader && ranks()];
+  const shown = why ? link(badge(why)) : [link(figure(estimate, stderr)), lead.leader && ranks(), counted < tasks && badge(`${whole(counted)} of ${count(tasks, "task")}`, "warn")];
   return html("div", { "data-key": job }, shown, isNamed && html("span", { class: "quiet" }, ` ${job}`));
 }
 
@@ -124,13 +124,15 @@ export function ranksPage(query) {
   }
 
   function answerCards(view, rows) {
-    const [all, { lacking_metric }] = [columns(), ranked.answer];
-    const unknown = all.find(({ lead }) => lead.verdict === "unknown");
-    const doubts = [...distinct(all.map(({ lead }) => lead.warning)), unknown && `There is ${unknown.lead.sentence}. ${CHOOSE_COLUMNS}`];
+    const [all, { lacking_metric, pending }] = [columns(), ranked.answer];
+    const unknown = all.map(({ lead }) => lead).filter(({ verdict }) => verdict === "unknown");
+    const whys = unknown.map(({ sentence, is_unsplit }) => `There is ${sentence}.${is_unsplit ? ` ${CHOOSE_COLUMNS}` : ""}`);
+    const doubts = distinct([...all.map(({ lead }) => lead.warning), ...whys]);
     const rowOf = rowNamer(rows, all);
     return [
       doubts.some(Boolean) && warning(doubts.filter(Boolean).join(" ")),
       lacking_metric.length && warning(`Not ranked, for lack of that metric: ${lacking_metric.join("; ")}.`),
+      pending.length && warning(`Not ranked, since no job of theirs is final yet: ${pending.join("; ")}.`),
       barredCard(fleet, rankedJobs().map(([id]) => id)),
       leadsCard(view, query, all, rowOf),
       ranksCard(view, rows || "Job", all, rowOf),

@@ -1,6 +1,6 @@
 // Where and why a job with a goal ended, and whether it carries on from earlier results.
 
-import { count, figure, html, notice, span, whole } from "./dom.js";
+import { count, figure, html, notice, sizeOf, span, whole } from "./dom.js";
 
 const finding = (outcome, { half_width, baseline, margin }) =>
   ({
@@ -15,7 +15,7 @@ export function stopCard({ spec, result }) {
   const { stop, earlier_results: earlier, closed_by } = result ?? {};
   const sentences = [
     stop &&
-      `It ended at ${whole(stop.shards)} of ${count(spec.shards, "shard")}, look ${stop.look} of ${stop.looks}: ` +
+      `It ended at ${whole(closed_by === "stopped" ? stop.shards : sizeOf(result.counted))} of ${count(spec.shards, "shard")}, look ${stop.look} of ${stop.looks}: ` +
         `${finding(stop.outcome, spec.stop)}.`,
     stop?.interval &&
       `The difference is ${figure(stop.difference, stop.stderr)}, 95% interval ${span(stop.interval, stop.stderr)}.`,
