@@ -68,7 +68,7 @@ from clippool.scheduler.judge import Judge
 from clippool.scheduler.reviews import Reviews
 from clippool.scheduler.silence import Silence
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, UNREAD
+from clippool.scheduler.tables import ACTIVE, NO_LIMIT, UNREAD
 from clippool.wire.fleet import MAX_REST_S, Hello
 from clippool.wire.parity import Asker
 from clippool.wire.work import Mailbox
@@ -157,11 +157,19 @@ class Scheduler:
         return limits.uses(state, (able_workers(state) > 0) * (demand if is_known else 0), now)
 
     def allow(
-        self, limit: str, allowed: int, until: float, now: float, per_s: float = math.inf, permits: int = 0
+        self,
+        limit: str,
+        allowed: int,
+        until: float,
+        now: float,
+        per_s: float = math.inf,
+        permits: int = 0,
+        size: int = NO_LIMIT,
     ) -> None:
         """Until then, it may grant draws while fewer than so many run. With a rate, each takes a permit."""
         if limits.allow(self._state, limit, allowed, until, per_s, permits):
             self._turn_at = now
+        self._state.limits.size[self._state.limits.name == limit] = size
 
     def hear(self, frames: Messages, hellos: Mapping[int, Hello], now: float) -> None:
         if not len(frames.links):
@@ -186,6 +194,12 @@ class Scheduler:
     def idle_s(self) -> float:
         """For how long it can do without a turn while it has no job, unless there is news."""
         return MAX_REST_S if resting.may_all_rest(self._state) else IDLE_S
+
+    @property
+    def sleep_s(self) -> float:
+        """The same, while it has jobs. With no worker, only the keepers of its limits must hear from it."""
+        state = self._state
+        return 0 if state.workers.count else IDLE_S if state.limits.count else MAX_REST_S
 
     def turn(self, now: float) -> Changes | None:
         self._now = now

@@ -72,7 +72,7 @@ class State:
         self.records = RecordList()
         self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
         self.waivers = Shortlist()  # as `seeding` packs them
-        self.adds = 0
+        self.adds, self.briefs_paid_until = 0, -math.inf
         self.must_match = False  # some claimed or listed draws may have become decidable
 
         self.listened_s = 0.0  # the time in which this leader could have heard a worker

@@ -123,7 +123,7 @@ class JobTable(Table):
     metrics = column(np.intp, 1)
     pages = column(np.int8, -1, MAX_METRICS)  # by sorted metric: its page of `accounts`, if it is judged
     max_running = column(np.intp)
-    limits = column(np.intp, 0, MAX_JOB_LIMITS)  # the rows of those that it names
+    limits = column(np.intp, 0, MAX_JOB_LIMITS + 1)  # the rows of those that it names, and of its team's
     copies = column(np.intp, 1)  # of each rollout
     max_attempts = column(np.intp)
     deadline_s = column(np.float64)
@@ -313,6 +313,8 @@ class LimitTable(Table):
     """A row for each named limit that a job names."""
 
     name = column(object, "")
+    size = column(np.intp, NO_LIMIT)  # over all tasks
+    backoff = column(object, None)  # if it is a team's own. See `limits`
     allowed = column(np.intp)
     lapses_at = column(np.float64, -math.inf)
     full_at = column(np.float64, -math.inf)
