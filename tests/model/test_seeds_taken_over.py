@@ -1,5 +1,7 @@
 """A job's size decides its rollouts' seeds."""
 
+import json
+
 import pytest
 
 from clippool.model.errors import Invalid
@@ -19,3 +21,15 @@ def test_a_from_job_gives_no_seed_to_two_rollouts():
     assert taken_over().rollouts_per_shard == 20
     with pytest.raises(Invalid, match="same seeds"):
         taken_over(rollouts_per_shard=10)
+
+
+def test_a_from_job_keeps_its_checkpoint_unless_its_earlier_job_could_name_none():
+    def affinity(had, old_format=14, **given):
+        body = json.dumps({"shards": 5, "deadline_s": 60, "from_job": "old", **given}).encode()
+        old = Spec(5, 60, task="t:f", seed=1, affinity=had)
+        return spec_taking_over(Submission.parse(body), old, [], old_format).affinity
+
+    assert affinity("a") == affinity("a", affinity="a") == affinity(None, 13, affinity="a") == "a"
+    for had, given in ("a", "b"), ("a", None), (None, "b"):
+        with pytest.raises(Invalid, match="has another affinity"):
+            affinity(had, affinity=given)

@@ -3,6 +3,7 @@
 import statistics
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -103,10 +104,9 @@ def test_a_later_job_keeps_its_scores_and_open_draws_even_if_its_blocks_differ(s
     spec = replace(old, shards=shards, from_job=job.id)
     taken = taken_over(spec, Reports(draws=draws), Reports(), old=old).reports
     complete = folded(old, Reports(draws=draws), only_complete=True).array
-    assert (
-        len(complete)
-        and (folded(spec, taken, only_complete=True).array["values"] == complete["values"]).all()
-    )
+    before, after = folded(old, Reports(draws=draws)).array, folded(spec, taken).array
+    assert 0 < len(complete) < len(before) and after["values"] == pytest.approx(before["values"])
+    assert (after["values"][np.isin(after["shard"], complete["shard"])] == complete["values"]).all()
     rows, size = taken.draws.array, Layout.of(spec).per_shard
     lost = {rollout // size for rollout in rows["rollout"][rows["stage"] == Stage.LOST].tolist()}
     assert lost == {row.rollout // 4 for row in job.at_stage(Stage.GRANTED)} != set()

@@ -23,12 +23,30 @@ from clippool.model.spec import (
 )
 from clippool.model.stop import Goal
 
-# These fields define what a report measures, so a job must share them with its `from_job`.
-SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 DECLARED_SCORES = ("score_on_timeout", "score_on_error")
 _WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits", "budget")
 _PLACING_FIELDS = ("needs", "group_needs", "preempts")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
+# These say how much a job runs, where, and how it is pooled and shown. `takeover` has rules for some.
+_FREE_IN_FROM_JOB = {
+    *_WORKER_FIELDS,
+    *_PLACING_FIELDS,
+    *_ROLLOUT_FIELDS,
+    *("shards", "shard_names", "deadline_s", "min_coverage", "close", "stop", "priority", "max_attempts"),
+    *(
+        "redundancy",
+        "seeded",
+        "value_range",
+        "weighting",
+        "groups",
+        "equal_groups",
+        "assignment",
+        "own_scores",
+    ),
+    *("labels", "shared_with", "from_job", "without_workers", "without_shards", "earlier_results", "top_ups"),
+}
+# Any other field may define what a report measures, so a job must share it with its `from_job`.
+SHARED_WITH_FROM_JOB = tuple(name for name in Spec.__struct_fields__ if name not in _FREE_IN_FROM_JOB)
 
 
 class MetricRequest(Metric, frozen=True, forbid_unknown_fields=True):
@@ -88,9 +106,7 @@ class Submission(NamedTuple):
                 msgspec.structs.replace(self.spec, seed=source.seed) if self.spec.seed is None else self.spec
             )
         supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
-        supplied |= {
-            name: getattr(source, name) for name in (*_WORKER_FIELDS, *_PLACING_FIELDS, "affinity", "seeded")
-        }
+        supplied |= {name: getattr(source, name) for name in (*_WORKER_FIELDS, *_PLACING_FIELDS, "seeded")}
         kept = {"seed": source.seed if self.spec.seed is None else self.spec.seed}
         return _convert(supplied | self.given | kept | self._rollouts_from(source), Spec)
 
@@ -109,6 +125,8 @@ class Submission(NamedTuple):
         asked = msgspec.structs.replace(
             self.completed_from(known), earlier_results=known.earlier_results, top_ups=known.top_ups
         )
+        if known.from_job and not known.seeded:  # its earlier job may have proved not to be
+            asked = msgspec.structs.replace(asked, seeded=False)
         if accepted_in_format == 1 and self.given.get("close") is None:
             asked = msgspec.structs.replace(asked, close="auto")
         if accepted_in_format < PLACING_FORMAT:  # a connector now gives the same job an affinity

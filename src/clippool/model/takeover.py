@@ -12,11 +12,13 @@ from clippool.model.ranges import ids_in
 from clippool.model.rollouts import why_no_single_rollouts
 from clippool.model.rows import Rows
 from clippool.model.samples import ADDED
-from clippool.model.spec import Spec
+from clippool.model.spec import FORMAT, PLACING_FORMAT, Spec
 from clippool.model.submission import DECLARED_SCORES, SHARED_WITH_FROM_JOB, Submission, differences
 
 
-def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[str]) -> Spec:
+def spec_taking_over(
+    submission: Submission, old: Spec, old_workers: Collection[str], old_format: int = FORMAT
+) -> Spec:
     """The new job's spec. `old_workers` has those of its `without_workers` whose reports are on offer."""
     old_id = submission.spec.from_job
     if old.shards > submission.spec.shards:
@@ -24,6 +26,8 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
             f"from_job: job {old_id} has {old.shards} shards, not {submission.spec.shards}; it cannot shrink"
         )
     spec = submission.completed_from(old)
+    if old_format < PLACING_FORMAT:  # a connector now gives the same job an affinity
+        old = replace(old, affinity=spec.affinity)
     declared = tuple(name for name in DECLARED_SCORES if getattr(old, name) is not None)
     if differing := differences(_as_begun(spec), _as_begun(old), SHARED_WITH_FROM_JOB + declared):
         raise Invalid(

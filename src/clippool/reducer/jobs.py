@@ -36,6 +36,7 @@ from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal, check_rollout_rules
 from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.protocol.admission.door import Door
+from clippool.protocol.consensus.inheriting import as_proved
 from clippool.protocol.consensus.state import State
 from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over
 from clippool.protocol.ingest.validation import out_of_range
@@ -445,9 +446,9 @@ class Jobs:
         def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
             counted = replace(with_sent_packed(Layout.of(old.spec), stored), stamps=b"")
             on_offer = workers_in(counted) | workers_in(late) if asked.spec.without_workers else set()
-            spec = spec_taking_over(asked, old.spec, on_offer)
+            spec = spec_taking_over(asked, old.spec, on_offer, old.format)
             tops_up = adds_rollouts(spec, old.spec, [counted.array, late.array])
-            spec = replace(spec, top_ups=old.spec.top_ups + tops_up)
+            spec = as_proved(replace(spec, top_ups=old.spec.top_ups + tops_up), counted.draws)
             (failed := FailedShards()).merge(old.failed)
             failed.add(failed_late)
             without = kept_out_among(counted, old) | kept_out_among(late, old) if old.spec.task else set()

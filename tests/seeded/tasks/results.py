@@ -27,6 +27,7 @@ def outcomes_of(story, workers):
         by_rollout[row.rollout].append(row)
     earlier = outcomes_of(story.forerunner, workers) if story.forerunner else {}
     outcomes, left_out = {}, _left_out(story, earlier)
+    with_scores = _shards_with_scores(story, earlier)
     for rollout in range(story.rollouts):
         counted, lost = earlier.get(rollout, Outcome(None, []))
         lost = _without_copies(lost, story.forerunner)
@@ -35,6 +36,9 @@ def outcomes_of(story, workers):
         if counted and rollout not in left_out:
             outcomes[rollout] = Outcome(counted, lost)
             continue
+        if counted and rollout // story.per_shard not in with_scores and not counted.is_given_up:
+            is_void = counted.worker.name in (story.spec.without_workers or ())
+            lost = lost + [counted._replace(stage=Stage.LOST, cause=Cause.ERROR)] * (not is_void)
         rows = sorted(by_rollout[rollout], key=lambda row: row.draw)
         scored = next((at for at, row in enumerate(rows) if row.stage == Stage.SCORED), len(rows))
         is_complete = scored < len(rows) and all(row.stage != Stage.GRANTED for row in rows[:scored])
@@ -52,7 +56,7 @@ def _without_copies(lost, forerunner):
 def _left_out(story, earlier):
     """The rollouts that its forerunner completed, and that it runs again."""
     counted = {rollout: one.counted for rollout, one in earlier.items() if one.counted}
-    with_scores = {at // story.per_shard for at, row in counted.items() if _has_score(row)}
+    with_scores = _shards_with_scores(story, earlier)
     return {
         rollout
         for rollout, row in counted.items()
@@ -61,6 +65,10 @@ def _left_out(story, earlier):
         or row.worker.name in (story.spec.without_workers or ())
         or story.voidings(rollout, row.worker.name)
     }
+
+
+def _shards_with_scores(story, outcomes):
+    return {at // story.per_shard for at, one in outcomes.items() if one.counted and _has_score(one.counted)}
 
 
 def _has_score(row):

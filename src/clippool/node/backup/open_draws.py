@@ -39,7 +39,7 @@ def only_draws(reports: Reports, which: Flags) -> Reports:
 
 
 def are_scored_by(draws: Draws, workers: Container[str]) -> Flags:
-    keys = np.array([key for key, one in draws.runners.items() if one.name in workers], np.uint64)
+    keys = np.array([key for key, one in draws.runners.items() if one.is_among(workers)], np.uint64)
     found: Flags = np.isin(draws.array["runner"], keys) & (draws.array["stage"] == Stage.SCORED)
     return found
 

@@ -9,7 +9,8 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.draws import DrawRows, Draws, Stage, text_sizes
+from clippool.model.causes import Cause
+from clippool.model.draws import IS_SHORT, DrawRows, Draws, Stage, are_withdrawals, text_sizes
 from clippool.model.errors import Invalid
 from clippool.model.ranges import ids_in
 from clippool.model.rollouts import Layout
@@ -20,6 +21,7 @@ from clippool.protocol.reports.drawn import RESUMED, drawn_of
 from clippool.protocol.reports.draws.sent import only
 from clippool.protocol.reports.draws.voiding import without_ages
 from clippool.protocol.reports.names import distinct
+from clippool.protocol.reports.summed import are_absent
 
 Flags = NDArray[np.bool_]
 
@@ -30,29 +32,50 @@ class Inherited(NamedTuple):
     draws: Draws
     is_complete: Flags  # by rollout
 
+    @classmethod
+    def of(cls, old: Spec, draws: Draws) -> "Inherited":
+        is_complete, rows = np.zeros(Layout.of(old).rollouts, bool), draws.array
+        is_complete[rows["rollout"][rows["stage"] == int(Stage.SCORED)]] = True
+        return cls(draws, is_complete)
+
+
+def as_proved(spec: Spec, draws: Draws) -> Spec:
+    """A job is not `seeded` if two of its `from_job`'s draws have differed."""
+    return replace(spec, seeded=False) if spec.seeded and are_withdrawals(draws.array).any() else spec
+
 
 def inherited(spec: Spec, old: Spec, draws: Draws, has_score: Flags) -> Inherited:
     """`has_score` has the shards for which some report or sent row has a score.
 
-    A rollout must run again if its worker is left out, if it was given up, if its score is out of range, or
-    if its shard has no score at all. It keeps the draws that it had lost, and a draw that was open is one.
+    A rollout must run again if its worker is left out, or if it was given up. It keeps the draws that it had
+    lost, even waived ones, and a draw that was open is one. So is a draw that must run again for its own
+    outcome: its score is out of range, or its shard has no score at all.
     """
+    if not draws.rows:
+        return Inherited.of(old, draws)
     layout, rows = Layout.of(old), draws.array.copy()
-    is_complete, (counted, lost) = np.zeros(layout.rollouts, bool), drawn_of(rows, RESUMED)
-    if not len(rows):
-        return Inherited(draws, is_complete)
+    rows["suspect"][rows["stage"] == int(Stage.SCORED)] &= IS_SHORT
+    counted, lost = drawn_of(rows, RESUMED)
+    if spec.seeded:
+        rows["suspect"] = draws.array["suspect"]
     are_left_out = _are_run_by(draws, set(spec.without_workers or ()))
     shards, scores = rows["rollout"] // layout.per_shard, draws.score_matrix.take(counted, axis=0)
     is_unscored, has_score = np.isnan(scores).all(axis=1), has_score.copy()
     has_score[shards[counted[~is_unscored]]] = True
-    stays = has_score[shards[counted]] & ~(is_unscored & np.isnan(rows["seconds"][counted]))
+    stays = has_score[shards[counted]]
     for column, value_range in enumerate(column_ranges(spec)):
         if value_range:
             stays &= ~((scores[:, column] < value_range[0]) | (scores[:, column] > value_range[1]))
+    has_run = ~(is_unscored & np.isnan(rows["seconds"][counted])) & (stays | ~are_absent(rows)[counted])
     is_kept = np.zeros(len(rows), bool)
-    is_kept[counted[stays & ~are_left_out[counted]]] = is_kept[lost.place] = True
+    is_kept[counted[has_run & ~are_left_out[counted]]] = is_kept[lost.place] = True
     is_kept &= ~_follow_open(rows)
 
+    if len(failed := counted[~stays]):
+        rows["stage"][failed], rows["cause"][failed] = Stage.LOST, Cause.ERROR
+        rows["cut_short"][failed] = rows["suspect"][failed] = 0
+        (matrix := draws.score_matrix.copy())[failed] = np.nan
+        draws = replace(draws, scores=matrix.tobytes())
     rows["cause"][lost.place], rows["cut_short"][lost.place] = lost.cause, lost.cut_short
     rows["seconds"][lost.place] = lost.age_s
     rows["stage"][lost.place] = Stage.LOST
@@ -63,9 +86,8 @@ def inherited(spec: Spec, old: Spec, draws: Draws, has_score: Flags) -> Inherite
     is_wanted[ids_in(spec.without_shards or [], spec.shards, "without_shards")] = False
     is_kept &= is_wanted[shards]
     rows["epoch"] = rows["session"] = rows["generation"] = 0
-    kept = _without_versions(_without_traces(only(replace(draws, rows=rows.tobytes()), is_kept)))
-    is_complete[kept.array["rollout"][kept.array["stage"] == int(Stage.SCORED)]] = True
-    return Inherited(kept, is_complete)
+    kept = only(replace(draws, rows=rows.tobytes()), is_kept)
+    return Inherited.of(old, _without_versions(_without_traces(kept)))
 
 
 def _follow_open(rows: DrawRows) -> Flags:
@@ -79,7 +101,7 @@ def _follow_open(rows: DrawRows) -> Flags:
 
 
 def _are_run_by(draws: Draws, names: set[str]) -> Flags:
-    keys = [key for key, one in draws.runners.items() if one.name in names]
+    keys = [key for key, one in draws.runners.items() if one.is_among(names)]
     return np.isin(draws.array["runner"], np.array(keys, np.uint64))
 
 

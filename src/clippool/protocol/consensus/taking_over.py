@@ -19,7 +19,7 @@ from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_marked
 from clippool.protocol.consensus.inheriting import Inherited, in_new_numbers, inherited
-from clippool.protocol.consensus.reblocking import reblocked
+from clippool.protocol.consensus.reblocking import needs_reblocking, reblocked
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.sent import as_rows, only
@@ -77,11 +77,14 @@ def taken_over(
     `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job. The `draws`
     of `counted` are a leader's, and its sent rows are packed.
     """
-    old, counted, late = reblocked(spec, old or spec, counted, late)
-    before = Layout.of(old)
+    before = Layout.of(old := old or spec)
     if outdated and outdated.generations and not old.task:
         counted, late = (_with_outdated_marked(one, outdated) for one in (counted, late))
     drawn = inherited(spec, old, counted.draws.whole(), _have_scores(before, counted))
+    if needs_reblocking(spec, old, drawn.draws):
+        are_allowed = _are_allowed(spec, before, counted) if counted.rows else np.zeros(0, bool)
+        old, counted, late = reblocked(spec, old, replace(counted, draws=drawn.draws), are_allowed, late)
+        before, drawn = Layout.of(old), Inherited.of(old, counted.draws)
     if not (arrays := [one.array for one in (counted, late) if one.rows]):
         return _of_rows(spec, old, Reports(metrics=drawn.draws.metrics, draws=drawn.draws))
     shards = np.concatenate([array["shard"] for array in arrays])

@@ -79,6 +79,7 @@ def with_whole_reports(
     own = without_absent(draws.take(is_whole.take(rows["rollout"] // size).nonzero()[0]))
 
     loose = replace(spec, task=None, redundancy="none", rollouts_per_shard=None, max_rollouts_per_shard=size)
+    loose = replace(loose, seeded=False)  # the rows say which lost draws are waived
     made = fold(loose, as_cells(loose, Reports(metrics=draws.metrics, draws=own), open_as))
     reports, names = made.array.copy(), dict(made.names)
     if len(reports):

@@ -33,7 +33,8 @@ def _by_generation(redos: Sequence[RedoDecision]) -> list[tuple[int, RedoDecisio
 def _of_redone_workers(rows: DrawRows, runners: Mapping[int, Runner], redos: Sequence[RedoDecision]) -> Flags:
     redone_in = {name: at for at, one in _by_generation(redos) for name in one.without}
     named = runners.items() if redone_in else ()
-    if not (pairs := sorted((key, redone_in[one.name]) for key, one in named if one.name in redone_in)):
+    latest = ((key, max(redone_in.get(name, 0) for name in one.workers)) for key, one in named)
+    if not (pairs := sorted(pair for pair in latest if pair[1])):
         return np.zeros(len(rows), bool)
     keys, generations = np.array(pairs, np.uint64).T
     at = keys.searchsorted(rows["runner"]).clip(max=len(keys) - 1)

@@ -1,0 +1,168 @@
+"""Cancelling a random job and carrying it on keeps every saved score, and lists every rerun."""
+
+import math
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from clippool.model.causes import Cause
+from clippool.model.draws import DRAW, WAIVES, WITHDRAWN, Draws, Runner, Stage
+from clippool.model.provenance import EVERY_ROLLOUT
+from clippool.model.rollouts import Layout
+from clippool.model.spec import Spec
+from clippool.model.submission import Submission
+from clippool.model.summaries import Blocks, summed
+from clippool.protocol.consensus.inheriting import as_proved
+from clippool.protocol.consensus.taking_over import taken_over
+from clippool.protocol.reports.drawn import drawn_of
+from clippool.protocol.reports.draws.voiding import void_rows
+from clippool.protocol.reports.fold import folded
+from clippool.protocol.reports.values import RedoDecision, Reports
+from tests.scheduler.test_resumed import resume
+from tests.scheduler.test_summaries import begin, result_of, small_tables  # noqa: F401
+
+RUNNERS = [Runner(f"w{number}") for number in range(3)]
+
+
+def blocks_of(spec):
+    return Blocks(Layout.of(spec).per_shard, spec.most_rollouts)
+
+
+class Cancelled:
+    """`scores` has each saved rollout's score and worker, and `lost` the rollouts that lost a draw."""
+
+    def __init__(self, random, **spec):
+        size = random.choice([1, 4, 10, 30])
+        self.spec = Spec(random.randint(2, 12), 60, rollouts_per_shard=size, task="t:run", seed=1, **spec)
+        self.scores, self.lost, self._rows, blocks = {}, set(), [], blocks_of(self.spec)
+        for shard in range(self.spec.shards):
+            done, graded = random.choice([0, 0.6, 0.6, 1]), random.choice([0, 0.8, 1, 1])
+            for row in range(blocks.rows):
+                number, own = shard * blocks.rows + row, [(shard, index) for index in blocks.of(row)]
+                if draw := int(random.random() < 0.2):
+                    self._add(random.choice(RUNNERS), number, 0, Stage.LOST, cause=Cause.PREEMPTED)
+                    self.lost.update(own)
+                if random.random() < done:
+                    scores = [random.random() if random.random() < graded else None for _ in own]
+                    runner, one = random.choice(RUNNERS), summed([[each] for each in scores], 1, len(own))
+                    self.scores.update(
+                        (key, (score, runner.name)) for key, score in zip(own, scores, strict=True)
+                    )
+                    suspect, trace = WAIVES * draw * self.spec.seeded, one.trace * (blocks.rows < size)
+                    self._add(runner, number, draw, Stage.SCORED, one.scores[0], trace, suspect=suspect)
+                elif random.random() < 0.5:
+                    self._add(random.choice(RUNNERS), number, draw, Stage.GRANTED)
+                    self.lost.update(own)
+
+    def _add(self, runner, number, draw, stage, score=None, trace="", cause=0, suspect=0):
+        row = runner.key, number, draw, 1, 1, 0, 2.0, 0, len(trace), stage, cause, bool(trace), suspect
+        self._rows.append((row, math.nan if score is None else score, trace))
+
+    def carried_on(self, **changes):
+        rows, scores, traces = ([one[at] for one in self._rows] for at in range(3))
+        columns = np.array(rows, DRAW).tobytes(), np.array(scores).tobytes(), "".join(traces).encode()
+        counted = Reports(draws=Draws(*columns, {one.key: one for one in RUNNERS}))
+        spec = as_proved(replace(self.spec, from_job="old", **changes), counted.draws)
+        return spec, taken_over(spec, counted, Reports(), old=self.spec).reports
+
+
+def in_rows(spec, rows):
+    blocks = blocks_of(spec)
+    places = (divmod(number, blocks.rows) for number in rows["rollout"].tolist())
+    return {(shard, index) for shard, row in places for index in blocks.of(row)}
+
+
+def done_and_listed(spec, taken):
+    """The rollouts that will not run again, and those that list a lost draw."""
+    rows, every = taken.draws.array, range(spec.most_rollouts)
+    counted, lost = drawn_of(rows)
+    done, listed = in_rows(spec, rows[counted]), in_rows(spec, rows[lost.place])
+    for shard, key in taken.array[["shard", "worker"]].tolist():
+        done.update((shard, index) for index in every)
+        for one in taken.names[key].lost or ():
+            listed.update((shard, index) for index in every if one.rollout in (index, EVERY_ROLLOUT))
+    return done, listed
+
+
+def check_figures(spec, taken, scores):
+    reports = folded(spec, taken).array
+    assert set(reports["shard"].tolist()) == {shard for shard, _ in scores}
+    for shard, (mean, _, n) in zip(reports["shard"].tolist(), reports["values"][:, 0].tolist(), strict=True):
+        own = [score for key, score in scores.items() if key[0] == shard]
+        assert (n, mean) == (len(own), pytest.approx(np.mean(own)))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_every_saved_score_stays_and_every_rerun_is_listed(seed):
+    random, kinds = Random(seed), Counter()
+    for _ in range(25):
+        old = Cancelled(random, seeded=random.random() < 0.3)
+        without = random.choice([None, None, ["w1"]])
+        shards = old.spec.shards + random.choice([0, 1, 3, 25])
+        spec, taken = old.carried_on(shards=shards, seeded=False, without_workers=without)
+        saved = {key: score for key, (score, name) in old.scores.items() if [name] != without}
+        scores = {key: score for key, score in saved.items() if score is not None}
+        check_figures(spec, taken, scores)
+        done, listed = done_and_listed(spec, taken)
+        assert scores.keys() <= done and old.lost | (saved.keys() - done) <= listed
+        if blocks_of(spec) == blocks_of(old.spec):
+            assert done <= saved.keys() and listed <= old.lost | saved.keys() - done
+        else:  # and once more, from blocks that it did not run
+            again = replace(spec, shards=40)
+            check_figures(again, taken_over(again, taken, Reports(), old=spec).reports, scores)
+        kinds[blocks_of(spec) == blocks_of(old.spec)] += 1
+    assert len(kinds) == 2
+
+
+def test_a_score_that_is_now_out_of_range_is_a_lost_draw():
+    old = next(one for one in map(Cancelled, map(Random, range(99))) if one.spec.rollouts_per_shard == 4)
+    high = {key for key, (score, _) in old.scores.items() if (score or 0) > 0.5}
+    done, listed = done_and_listed(*old.carried_on(value_range=(0, 0.5)))
+    assert high and high <= listed - done
+
+
+def test_a_seeded_job_keeps_its_waived_draws_in_case_it_proves_not_to_be():
+    old = Cancelled(Random(3), seeded=True)
+    spec, taken = old.carried_on()
+    rows, (done, listed) = taken.draws.array, done_and_listed(spec, taken)
+    assert (
+        old.lost & done and not listed & done and old.lost <= in_rows(spec, rows[rows["stage"] == Stage.LOST])
+    )
+
+
+def test_a_job_that_proved_not_to_be_seeded_is_carried_on_as_such():
+    old = Cancelled(Random(3), seeded=True)
+    assert old.carried_on()[0].seeded
+    old._add(RUNNERS[0], Layout.of(old.spec).rollouts - 1, 1000, Stage.DENIED, cause=WITHDRAWN)
+    spec, taken = old.carried_on()
+    assert not spec.seeded and old.lost <= done_and_listed(spec, taken)[1]
+    Submission.of(replace(spec, seeded=True)).check_same("new", spec)
+
+
+def test_a_block_of_several_workers_goes_with_any_of_them():
+    old = next(one for one in map(Cancelled, map(Random, range(99))) if one.spec.rollouts_per_shard == 10)
+    spec, taken = old.carried_on(shards=20)
+    draws, theirs = taken.draws, {key for key, (_, name) in old.scores.items() if name == "w2"}
+    are_void = void_rows(draws.array, draws.runners, [RedoDecision("r", [], [], without=["w2"])], 2)
+    left = in_rows(spec, draws.array[~are_void & (draws.array["stage"] == Stage.SCORED)])
+    again = taken_over(replace(spec, without_workers=["w2"]), taken, Reports(), old=spec).reports
+    assert any(one.source and "w2" in one.source.others for one in draws.runners.values())
+    assert not theirs & (left | done_and_listed(spec, again)[0])
+
+
+@pytest.mark.slow
+def test_a_leader_runs_the_blocks_that_have_no_saved_rollout():
+    world, job = begin()
+    world.until(lambda: len(job.counted()) >= 2)
+    had, draws = rollouts_in(job), job.draws()
+    assert not len(folded(job.spec, Reports(draws=draws), only_complete=True).array)
+    world.finish(later := resume(world, job, shards=13))
+    result = result_of(later)
+    assert had and result.rollouts + result.unscored == 13 * 30 and 0 < result.unscored < 2 * had
+
+
+def rollouts_in(job):
+    return folded(job.spec, Reports(draws=job.draws())).array["values"][:, 0, 2].sum()
