@@ -49,7 +49,7 @@ if __name__ == "__main__":
 
 def cpu_s(worker):
     top = psutil.Process(worker.pid)
-    return sum(sum(one.cpu_times()[:2]) for one in [top, *top.children()])
+    return sum(sum(one.cpu_times()[:2]) for one in [top, *top.children(recursive=True)])
 
 
 def main(documents=1000):

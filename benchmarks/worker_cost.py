@@ -163,7 +163,7 @@ def measure(case, cluster, folder, options):
             while not ends_in(folder):
                 time.sleep(0.05)
         parents = [worker.pid for worker in workers]
-        children = [child.pid for pid in parents for child in psutil.Process(pid).children()]
+        children = [child.pid for pid in parents for child in psutil.Process(pid).children(recursive=True)]
         report(case, folder, options, parents, children, reducers)
     if case == "idle":
         time.sleep(options.settle_s)

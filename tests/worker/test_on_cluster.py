@@ -26,10 +26,10 @@ def test_every_policy_survives_a_killed_worker_and_leaves_no_orphan(crew, policy
     crew.hire("a", "b", "c")
     job = crew.submit(30, {"rollout_s": 0.04}, redundancy=policy)
     wait_for(lambda: any(who == "a" for *_, who in crew.attempts()))
-    children = psutil.Process(crew.workers["a"].pid).children()
+    children = psutil.Process(crew.workers["a"].pid).children(recursive=True)
     crew.workers["a"].kill()
     crew.exact_reports(job)
-    assert len(children) == 2  # the task's process and the witness
+    assert len(children) == 3  # the task's process, its keeper and the witness
     assert all(not child.is_running() or child.status() == psutil.STATUS_ZOMBIE for child in children)
 
 

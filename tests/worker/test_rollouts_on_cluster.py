@@ -150,7 +150,8 @@ def test_a_sigterm_to_the_tasks_process_too_is_a_preemption(crew, tmp_path, opti
     if options:  # or the other slot's rollout may rightly be preempted too
         wait_for(lambda: len(job.rollouts()) == 4)
     worker = psutil.Process(crew.workers["a"].pid)
-    for process in [worker, *worker.children(recursive=ends_sandbox)]:
+    tasks = [process for keeper in worker.children() for process in keeper.children()]
+    for process in [worker, *worker.children(recursive=ends_sandbox), *tasks * (not ends_sandbox)]:
         process.terminate()
     crew.hire("b")
     assert job.result(TIMEOUT_S).redrawn == {"preempted": 1} and job.reports()[0].scores == [1] * 5

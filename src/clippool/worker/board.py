@@ -14,6 +14,7 @@ PULSE = 2  # when the process last checked its time limits, or 0 if it has none
 THREADS = 3  # that are running rollouts' code, beside the main one
 STRAYS = 4  # those of them whose rollouts have ended
 LEAVER = 5  # the draw that called `os._exit`
+PID = 6  # its own. The worker knows only its keeper's
 SIZE_BYTES = 64
 # A regular expression keeps the interpreter's lock, but runs signal handlers. This one's gives it up.
 NUDGE_SIGNAL = signal.SIGURG

@@ -13,14 +13,14 @@ from pathlib import Path
 
 import msgspec
 
-from clippool.worker import board
-from clippool.worker.killing import birth_of, kill_session
+from clippool.worker import board, killing
 from clippool.worker.lanes import Kill, Spawn, Tell
-from clippool.worker.messages import Detached, Ended, Event, Exited, Loaded, Printed, Record, Stalled
+from clippool.worker.messages import Ended, Event, Exited, Loaded, Printed, Record, Stalled
 from clippool.worker.printer import STDERR, STDOUT, Printer
 from clippool.worker.traces import OUTPUT_BYTES
 
 MAIN = "clippool.worker.child.main"
+KEEPER = sys.executable, "-I", "-S", killing.__file__
 READ_BYTES = 65536
 STALLED_S = 1.0
 
@@ -36,7 +36,6 @@ class _Child:
         self._loop, self._on_ring, self._printer = asyncio.get_running_loop(), on_ring, printer
         self._unsent, self._unread = bytearray(), b""
         self._printed: dict[int, bytes] = {}  # by running draw
-        self._detached: dict[int, list[Detached]] = {}  # by running draw
         self._ticks: dict[tuple[int, str], int] = {}  # by thread, when the present stall was first seen
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, their_socket = socket.socketpair()
@@ -51,13 +50,13 @@ class _Child:
             ours.callback(os.close, self._stack)
             files.append(self._stack)
             self.process = subprocess.Popen(
-                [sys.executable, "-P", "-u", "-m", MAIN, *map(str, files), *arguments],
+                [*KEEPER, sys.executable, "-P", "-u", "-m", MAIN, *map(str, files), *arguments],
                 env={name: value for name, value in os.environ.items() if name != "CLIPPOOL_TOKEN"},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 pass_fds=files,
-                start_new_session=True,  # so that Ctrl-C does not reach it, and its subprocesses can be found
+                start_new_session=True,  # so that Ctrl-C does not reach it
             )
             ours.pop_all()
         pipes = (self.process.stdout, STDOUT), (self.process.stderr, STDERR)
@@ -67,6 +66,11 @@ class _Child:
         self._loop.add_reader(self._socket.fileno(), self._hear_ring)
         for pipe in self._outputs:
             self._loop.add_reader(pipe, self._pass_output, pipe)
+
+    @property
+    def pid(self) -> int:
+        """Of the task's process, or 0 while that starts. `process` is its keeper."""
+        return int(self.board[board.PID])
 
     def send(self, message: object) -> None:
         was_empty = not self._unsent
@@ -112,14 +116,10 @@ class _Child:
         except ValueError:  # the team's code has written to it
             self.kill()
             return []
-        has_any = self._detached or self._printed or b"Detached" in whole or b"Printed" in whole
-        for record in records if has_any else ():
+        for record in records if self._printed or b"Printed" in whole else ():
             if isinstance(record, Printed):
                 self._printed[record.id] = (self._printed.get(record.id, b"") + record.text)[-OUTPUT_BYTES:]
-            elif isinstance(record, Detached):
-                self._detached.setdefault(record.id, []).append(record)
             elif isinstance(record, Ended):
-                self._detached.pop(record.id, None)
                 self._printed.pop(record.id, None)
         return records
 
@@ -129,8 +129,9 @@ class _Child:
             self._ticks = {}
             return None
         holder, busy = int(self.board[board.HOLDER]), self._busy_thread()
-        if busy and busy[0] == self.process.pid:
-            os.kill(self.process.pid, board.NUDGE_SIGNAL)
+        if busy and busy[0] == self.pid:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, board.NUDGE_SIGNAL)
         elif is_frozen:
             number = busy[1].removeprefix(board.THREAD_PREFIX) if busy else ""
             holder = int(number) if number.isdecimal() else 0
@@ -138,21 +139,20 @@ class _Child:
 
     def _busy_thread(self) -> tuple[int, str] | None:
         """The id and name of one that has done nearly all the computing since the stall was first seen."""
-        ticks = dict(_ticks_by_thread(self.process.pid))
+        ticks = dict(_ticks_by_thread(self.pid))
         self._ticks = self._ticks or ticks
         used = {thread: count - self._ticks.get(thread, 0) for thread, count in ticks.items()}
         return next((one for one, count in used.items() if count > max(1, 0.7 * sum(used.values()))), None)
 
     def kill(self) -> None:
-        kill_session(self.process.pid)
-        while self._detached:
-            for command in self._detached.popitem()[1]:
-                if command.birth and birth_of(command.pid) in (0, command.birth):
-                    kill_session(command.pid)
+        self.process.send_signal(killing.KILL_SIGNAL)
 
     def close(self) -> Exited:
-        """Call it once the process has exited."""
-        self.kill()
+        """Call it once the process has exited or been killed."""
+        if (
+            self.process.wait() == -signal.SIGKILL or sys.platform != "linux"
+        ):  # its keeper may not have tidied
+            killing.kill_session(self.pid or self.process.pid)
         for pipe in self._outputs:
             self._pass_output(pipe)
             self._loop.remove_reader(pipe)
@@ -238,6 +238,8 @@ class Children:
 
     def close(self) -> None:
         """End every process at once, with no time to clean up."""
+        for child in self._children.values():
+            child.kill()
         for child in self._children.values():
             child.close()
         self._children.clear()

@@ -1,9 +1,22 @@
-"""Ends a task's process with all that it has started. Its rollouts' commands have groups of their own."""
+"""Ends a task's process with all that it has started.
+
+Each such process runs under a *keeper*, which is this file as a program, with no module but Python's own.
+On Linux the keeper inherits every orphan below it, even a daemon in a session of its own. When the task's
+process ends, the keeper kills them all, waits until they have freed their memory and ports, and then ends as
+that process did.
+"""
 
 import contextlib
+import ctypes
 import os
+import resource
 import signal
-import subprocess
+import sys
+import time
+
+KILL_SIGNAL = signal.SIGUSR2  # has a keeper kill its process
+DYING_S = 10.0  # a process may be another user's, or stuck on a dead mount
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 
 def all_pids() -> list[int]:
@@ -11,16 +24,30 @@ def all_pids() -> list[int]:
         if os.readlink("/proc/self") == str(os.getpid()):
             return [int(name) for name in os.listdir("/proc") if name.isdecimal()]
         return []  # that `/proc` numbers the processes of another namespace
-    with contextlib.suppress(OSError):  # as on macOS. The light client has no psutil
-        return list(map(int, subprocess.run(["ps", "-axo", "pid="], capture_output=True).stdout.split()))
-    return []
+    return list(_parents_by_ps())
 
 
-def birth_of(pid: int) -> int:
-    """Tells a process from a later one with its number. 0 if it has gone, or the system does not say."""
-    with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb") as figures:
-        return int(figures.read().rpartition(b") ")[2].split()[19])
-    return 0
+def _parents_by_ps() -> dict[int, int]:
+    """As on macOS. The light client has no psutil."""
+    with os.popen("ps -axo pid=,ppid=") as lines:
+        return {int(pid): int(parent) for pid, parent in map(str.split, lines)}
+
+
+def descendants_of(ancestor: int) -> list[int]:
+    parents = {} if sys.platform == "linux" else _parents_by_ps()
+    for pid in () if parents else all_pids():
+        with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb", 0) as figures:
+            parents[pid] = int(figures.read().rpartition(b") ")[2].split()[1])
+    found, generation = list[int](), {ancestor}
+    while generation := {pid for pid, parent in parents.items() if parent in generation}:
+        found += generation
+    return found
+
+
+def kill_all(pids: list[int]) -> None:
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def kill_session(leader: int) -> None:
@@ -31,3 +58,43 @@ def kill_session(leader: int) -> None:
                 os.killpg(group, signal.SIGKILL)
     with contextlib.suppress(OSError):
         os.killpg(leader, signal.SIGKILL)
+
+
+def _prctl(option: int, value: int) -> None:
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(option, ctypes.c_ulong(value), *[ctypes.c_ulong(0)] * 3)
+
+
+def _keep(command: list[str]) -> int:
+    """Returns its exit code. No signal to the keeper is passed on, since one to all would then come twice."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    signal.signal(signal.SIGCHLD, lambda *_: None)  # or macOS would drop it
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    if not (kept := os.fork()):
+        os.setsid()
+        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        os.execv(command[0], command)
+    os.closerange(3, max(map(int, os.listdir("/dev/fd"))) + 1)
+    while (ended := os.waitpid(-1, os.WNOHANG))[0] != kept:
+        if not ended[0] and signal.sigwait([signal.SIGCHLD, KILL_SIGNAL]) == KILL_SIGNAL:
+            kill_all([kept] if sys.platform == "linux" else descendants_of(os.getpid()))
+    until = time.monotonic() + DYING_S
+    with contextlib.suppress(ChildProcessError):  # none is left
+        while time.monotonic() < until:
+            if not os.waitpid(-1, os.WNOHANG)[0]:
+                if not (left := descendants_of(os.getpid())):
+                    break
+                kill_all(left)
+                time.sleep(0.01)
+    return os.waitstatus_to_exitcode(ended[1])
+
+
+if __name__ == "__main__":
+    if (code := _keep(sys.argv[1:])) < 0:
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        with contextlib.suppress(OSError):  # SIGKILL has no handler
+            signal.signal(-code, signal.SIG_DFL)
+        signal.raise_signal(-code)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [-code])
+    os._exit(code)

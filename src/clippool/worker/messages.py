@@ -80,14 +80,6 @@ class Spent(Struct, tag=True, array_like=True, gc=False):
     amounts: dict[str, float]
 
 
-class Detached(Struct, tag=True, array_like=True, gc=False):
-    """The draw has started a command that may have a session of its own, which a crash must end too."""
-
-    id: int
-    pid: int
-    birth: int  # see `killing.birth_of`
-
-
 class Ended(Struct, tag=True, array_like=True, gc=False):
     """A DENIED draw was given back before it began. `signature` is the same for errors of one kind."""
 
@@ -147,7 +139,7 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
     why: str
 
 
-_OfDraws = Started | Linked | Printed | Spent | Detached | Ended | Stepped | Gave | Decided
+_OfDraws = Started | Linked | Printed | Spent | Ended | Stepped | Gave | Decided
 Record = _OfDraws | Loaded | Fetching | Signalled | Spoilt
 
 

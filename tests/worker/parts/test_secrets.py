@@ -42,7 +42,7 @@ async def test_the_trace_of_a_killed_process_has_nothing_of_another_jobs(tell):
         await rig.until(Path("begun").exists)
         rows += rig.add(params=f"{tell}; open('told', 'w'); await until('never')")
         await rig.until(lambda: Path("told").exists() and rows[1].started_at)
-        os.kill(next(iter(rig.worker._children._children.values())).process.pid, signal.SIGKILL)
+        os.kill(next(iter(rig.worker._children._children.values())).pid, signal.SIGKILL)
         assert await rig.ended(rows) == ["LOST CRASHED"] * 2
         assert "mine" in rows[0].trace and "secret" not in rows[0].trace
 

@@ -22,7 +22,7 @@ import msgspec
 
 from clippool.model.preparing import loader_of
 from clippool.model.shard import is_rollout_function
-from clippool.worker.board import LEAVER, board_in
+from clippool.worker.board import LEAVER, PID, board_in
 from clippool.worker.child.calls import THREAD_NAME, Calls
 from clippool.worker.child.code import Code
 from clippool.worker.child.journal import Journal
@@ -114,6 +114,7 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
         os.set_inheritable(file, False)
     parent = socket.socket(fileno=files[0])
     journal, board, listener = Journal(files[1], parent), board_in(files[2]), _Listener(parent)
+    board[PID] = os.getpid()
     while (first := listener.read_lines()) == b"":
         pass
     if first is None:

@@ -225,14 +225,16 @@ class Slots:
             stopping = self._stopping = [run for run in self._stopping if not run.has_ended]
             for run in stopping:
                 self.ways.unblock(run)
-            self._leaky = [run for run in self._leaky if run.calls]
+            leaky, self._leaky = self._leaky, []
+            for run in leaky:
+                (self._leaky if run.calls else self._ended).append(run)
             if any(now > run.stopped_at + run.job.cleanup_s for run in self._leaky):
                 self._leaky.clear()
                 self._journal.tell(Spoilt("a stopped rollout has left a call that will not end"))
             if 0 < self._rests_until <= now:
                 self._rests_until = 0
                 self.ways.soon(self._fill)
-            return TICK_S if self._is_ticking or stopping or self._leaky or self._rests_until else math.inf
+            return TICK_S if self._is_ticking or stopping or leaky or self._rests_until else math.inf
 
     def stop_all(self) -> float:
         """Returns how long they may take to clean up."""

@@ -16,6 +16,7 @@ from typing import Any
 
 from clippool.worker.board import HELD_SINCE, HOLDER, NUDGE_SIGNAL, THREAD_PREFIX, THREADS
 from clippool.worker.child.calls import THREAD_NAME, Calls
+from clippool.worker.child.interrupts import Interrupter
 from clippool.worker.child.loop import SharedLoop, Task
 from clippool.worker.child.run import Run
 
@@ -143,21 +144,20 @@ class Ways:
             if sys.platform == "linux":
                 run.native_thread = threading.get_native_id()
                 _libc.prctl(_PR_SET_NAME, f"{THREAD_PREFIX}{run.id}".encode())
-        thread, stop = ctypes.c_ulong(threading.get_ident()), ctypes.py_object(_Stopped)
+        interrupter = Interrupter(_Stopped, Ways._in_thread.__code__)
         self._calls.count(THREADS, 1)
         given, failure = None, None
         try:
             try:
                 with run.journal.lock:
-                    run.interrupt = lambda _: ctypes.pythonapi.PyThreadState_SetAsyncExc(thread, stop)
+                    run.interrupt = lambda _: interrupter.interrupt()
                     if run.is_stopping:
                         raise _Stopped
                 given = run.context.run(run.call)
             finally:
                 with run.journal.lock:
                     run.interrupt = None
-                if run.is_stopping:
-                    time.sleep(0)  # an interruption that is still on its way lands here
+                interrupter.close()
         except BaseException as error:
             failure = error
         self._calls.count(THREADS, -1)

@@ -1,0 +1,107 @@
+"""Stopping a rollout harms no other, and what a process has started ends with it."""
+
+import os
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from clippool.wire.fleet import Do
+from tests.worker.parts.rig import rig_of
+from tests.worker.parts.test_neighbours import ANY, PLAIN, is_gone
+
+pytestmark = pytest.mark.integration
+
+SHARED = """
+import logging, multiprocessing, queue
+
+log, lock, places, clients = logging.Logger("agent"), threading.Lock(), threading.Semaphore(), queue.Queue()
+log.addHandler(logging.StreamHandler(open(os.devnull, "w")))
+clients.put(None)
+
+def logs():
+    log.info("a line")
+
+def locks():
+    lock.acquire()
+    try:
+        time.sleep(0.001)
+    finally:
+        len(kept)
+        lock.release()
+
+def takes_a_place():
+    with places:
+        time.sleep(0.001)
+
+def borrows():
+    client = clients.get()
+    try:
+        time.sleep(0.001)
+    finally:
+        clients.put(client)
+
+def spins():
+    while True: pass
+
+def waits():
+    threading.Event().wait(0.01)
+"""
+
+
+@pytest.mark.parametrize("step", ["logs", "locks", "takes_a_place", "borrows", "waits", "spins"])
+async def test_a_thread_that_is_stopped_cleans_up_and_leaves_no_lock_held(step):
+    count, last = (1, "pass") if step == "spins" else (16, f"{step}()")
+    loops = f"try:\n while True: {step}()\nfinally: open('cleaned', 'a').write('.')"
+    async with rig_of(ANY + SHARED, 32, tasks=PLAIN) as rig:
+        stopped = await rig.started(rig.add(count, loops, cleanup_s=20))
+        others = await rig.started(
+            rig.add(4, f"while not os.path.exists('go'): {last}\n{last}", timeout_s=25)
+        )
+        for row in stopped:
+            rig.leader.order(Do.STOP, row)
+        assert await rig.ended(stopped) == ["STOPPED"] * count and Path("cleaned").read_text() == "." * count
+        Path("go").touch()
+        assert await rig.ended(others) == ["SCORED"] * 4
+
+
+async def test_a_kept_server_outlives_a_rollout_that_is_stopped_in_a_thread():
+    body = "kept.append(subprocess.Popen(['sleep', '99'])); await asyncio.to_thread(wait, 'go')"
+    async with rig_of(ANY) as rig:
+        assert await rig.ended(rig.add(params=body, timeout_s=0.2)) == ["FAILED TIMEOUT"]
+        check = "open('go', 'w'); await asyncio.sleep(0.5); assert kept[0].poll() is None"
+        assert await rig.ended(rig.add(params=check)) == ["SCORED"]
+
+
+async def test_a_command_that_only_a_stopped_rollouts_call_holds_ends_with_that_call():
+    call = "def call(): own = subprocess.Popen(['sleep', '99']); rollout.set_uri(str(own.pid)); wait('go')"
+    async with rig_of(ANY) as rig:
+        await rig.ended(rows := rig.add(params=f"{call}\nawait asyncio.to_thread(call)", timeout_s=0.5))
+        Path("go").touch()
+        await rig.until(lambda: is_gone(rows[0].uri))
+
+
+async def test_a_forked_process_ends_with_its_rollout_but_a_shared_pool_does_not():
+    forks = "own = multiprocessing.Process(target=time.sleep, args=[99]); own.start()\n"
+    async with rig_of(ANY + SHARED + "forks = concurrent.futures.ProcessPoolExecutor(1)", tasks=PLAIN) as rig:
+        pooled = rig.add(params="return forks.submit(os.getpid).result()")
+        await rig.ended(pooled)
+        rows = rig.add(params=forks + "rollout.set_uri(str(own.pid)); wait('never')", timeout_s=0.3)
+        assert await rig.ended(rows) == ["FAILED TIMEOUT"]
+        await rig.until(lambda: is_gone(rows[0].uri))
+        await rig.ended(again := rig.add(params="return forks.submit(os.getpid).result()"))
+        assert again[0].scores == pooled[0].scores
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux lets a process inherit orphans")
+@pytest.mark.parametrize("end", ["crash", "exit"])
+async def test_a_daemon_ends_before_its_process_is_known_to_have(end):
+    daemon = "os.system('env -i setsid sh -c \"sleep 99 & echo \\\\$! > new; mv new pid\"')\n"
+    async with rig_of(ANY + daemon) as rig:
+        rows = await rig.started(rig.add(params="await until('never')"))
+        pid = Path("pid").read_text()
+        if end == "crash":
+            os.kill(next(iter(rig.worker._children._children.values())).pid, signal.SIGKILL)
+            assert await rig.ended(rows) == ["LOST CRASHED"] and is_gone(pid)
+    assert is_gone(pid)
