@@ -10,19 +10,23 @@ from pathlib import PurePath
 from typing import Any, NamedTuple, NoReturn
 
 from inspect_ai import Task
+from inspect_ai._eval.task.error import SampleErrorHandler
 from inspect_ai._eval.task.results import reduce_scores
 from inspect_ai.log import EvalError, EvalSample
+from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import SampleScore, Score, ScoreReducer
 from inspect_ai.solver import TaskState
 
 from clippool.formats.readers.inspect_scores import Scores, has_fault, scores_of
+from clippool.model.errors import RetryLater
 from clippool.model.preparing import setting_up
+from clippool.model.stages import UNHEARD, Stages
 
 Run = tuple[str, int]  # a sample's id, and an epoch
 
 # A key or a package is lacking, or a provider refuses the key. Graders and helpers load only when first used.
 _OF_THE_WORKER = re.compile("PrerequisiteError: |AuthenticationError: Error code: 401")
-# Inspect keeps only an error's text, and each provider words its 401 in its own way.
+# Each provider words its 401 in its own way.
 _IN_MODEL_CALL = re.compile(r'inspect_ai/model/_model\.py", line \d+, in _generate$', re.MULTILINE)
 _REFUSED_KEY = re.compile(
     r"^[\w.]+(AuthenticationError:|: (.{0,40}[ ('])?401\b)|StatusCode\.UNAUTHENTICATED"
@@ -32,6 +36,17 @@ _REFUSED_KEY = re.compile(
 _IMPORT_ERRORS = "ModuleNotFoundError(", "ImportError(", "PackageNotFoundError("
 _FILE_OF_FRAME = re.compile(r'File "(?!<frozen)(.*)", line \d')
 _LOADED_AT = time.time()
+_RAISED = "_clippool_raised"  # of an `ActiveSample`, since its log has only the error's text
+_count_error = SampleErrorHandler.__call__
+
+
+def _keep_error(handler: SampleErrorHandler, error: BaseException, **keywords: Any) -> Any:
+    if active := sample_active():
+        setattr(active, _RAISED, error)
+    return _count_error(handler, error, **keywords)
+
+
+SampleErrorHandler.__call__ = _keep_error  # type: ignore[method-assign, assignment]
 
 
 class Epoch(NamedTuple):
@@ -40,13 +55,17 @@ class Epoch(NamedTuple):
     retries: int
     seconds: float
     is_workers_fault: bool = False  # as when its sandbox could not be made
+    raised: BaseException | None = None  # on a worker
 
     @classmethod
-    def of(cls, sample: EvalSample) -> "Epoch":
+    def of(cls, sample: EvalSample, active: ActiveSample | None, stages: Stages) -> "Epoch":
+        raised = vars(active).pop(_RAISED, None) if active else None
+        raised = raised if sample.error and stages is not UNHEARD else None
         error = sample.error.message if sample.error else None
         retries = len(sample.error_retries or ())
         is_workers_fault = sample.total_time is None or bool(sample.error and _is_of_worker(sample.error))
-        return cls(sample.scores or {}, error, retries, sample.total_time or 0, is_workers_fault)
+        is_workers_fault |= bool(raised and (_asks_to_wait(raised) or not stages.is_own(raised)))
+        return cls(sample.scores or {}, error, retries, sample.total_time or 0, is_workers_fault, raised)
 
     @property
     def numbers(self) -> Scores:
@@ -84,6 +103,12 @@ def _is_of_worker(error: EvalError) -> bool:
     return lacks_package or bool(is_refused or _OF_THE_WORKER.search(error.traceback))
 
 
+def _asks_to_wait(error: BaseException | None) -> bool:
+    if isinstance(error, BaseExceptionGroup):
+        return all(map(_asks_to_wait, error.exceptions))
+    return isinstance(error, RetryLater)
+
+
 def before_cleanup(task: Task, note: Callable[[TaskState], None]) -> None:
     """Have it tell of each sample that has been scored or has failed, while its sandbox is still there."""
 
@@ -102,9 +127,13 @@ def first_error(epochs: list[Epoch]) -> str | None:
 
 
 def raise_for(failed: list[Epoch], why: str) -> NoReturn:
-    is_own = failed and all(one.has_own_error for one in failed)
-    with nullcontext() if is_own else setting_up():
-        raise RuntimeError(why)
+    """The worker judges an epoch's error as it does any other, by its cause."""
+    others = [one for one in failed if not one.has_own_error]
+    cause = next((one.raised for one in others + failed if one.raised), None)
+    if cause and all(_asks_to_wait(one.raised) for one in failed):
+        raise cause
+    with nullcontext() if failed and not others else setting_up():
+        raise RuntimeError(why) from cause
 
 
 def _numbers(scores: dict[str, Score]) -> Scores:

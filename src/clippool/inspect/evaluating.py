@@ -7,7 +7,7 @@ from typing import Any
 import anyio.lowlevel
 import inspect_ai
 from inspect_ai.dataset import Sample
-from inspect_ai.hooks import Hooks, ModelUsageData, SampleAttemptStart, SampleEnd, SampleInit, hooks
+from inspect_ai.hooks import Hooks, SampleAttemptStart, SampleEnd, SampleInit, hooks
 from inspect_ai.log import EvalLog, EvalSample, EvalSpec
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import SampleScore
@@ -18,9 +18,9 @@ from inspect_ai.util import EarlyStop, EarlyStopping
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run, before_cleanup
 from clippool.inspect.plan import NO_SELECTION
-from clippool.inspect.usage import amounts_of
+from clippool.inspect.usage import hear_of_calls
 from clippool.model.spending import Amounts
-from clippool.model.stages import UNHEARD, Stages
+from clippool.model.stages import STAGES, UNHEARD, Stages
 
 Stamp = dict[str, Any]
 # It is awaited before each run of a sample, and gives the stamp for that run's metadata, or None to skip it.
@@ -43,7 +43,7 @@ class _Gate:
         self._admit, self._on_end, self._own, self._stages = admit, on_end, own, stages
         self.note_spent = on_spent
         self._at_work: set[Run] = set()  # in their solvers or scorers
-        self._running: set[Run] = set()
+        self._running: dict[Run, ActiveSample] = {}
         self.error: Exception | None = None  # Inspect would only log a hook's
 
     async def admit(self) -> Stamp | None:
@@ -52,7 +52,7 @@ class _Gate:
         run = str(active.sample.id), active.epoch
         try:
             if not self.error and (stamp := await self._admit(run, active)):
-                self._running.add(run)
+                self._running[run] = active
                 return stamp
         except Exception as error:
             self.error = self.error or error
@@ -61,17 +61,18 @@ class _Gate:
     def note_start(self, run: Run) -> None:
         self._at_work.add(run)
         self._stages.note_start()
+        self._stages.adopt()
 
     def note_scored(self, state: TaskState) -> None:
+        STAGES.set(None)
         self._at_work.discard((str(state.sample_id), state.epoch))
         if not self._at_work:
             self._stages.note_set_up()
 
     def end(self, sample: EvalSample) -> None:
         try:
-            if (run := (str(sample.id), sample.epoch)) in self._running:
-                self._running.remove(run)
-                self._on_end(run, Epoch.of(sample))
+            if active := self._running.pop(run := (str(sample.id), sample.epoch), None):
+                self._on_end(run, Epoch.of(sample, active, self._stages))
             elif sample.scores:
                 raise RuntimeError(f"Inspect scored epoch {run[1]} of sample {run[0]} with no recorded start")
         except Exception as error:
@@ -97,6 +98,7 @@ class _Gate:
 
 
 _gates: list[_Gate] = []  # Inspect runs one evaluation at a time in a process
+hear_of_calls(lambda amounts: _gates and _gates[-1].note_spent(amounts))
 
 
 @hooks(name="clippool", description="Reports samples to a clippool job")
@@ -114,9 +116,6 @@ class _Hooks(Hooks):
 
     async def on_sample_attempt_start(self, data: SampleAttemptStart) -> None:
         _gates[-1].note_start((str(data.summary.id), data.summary.epoch))
-
-    async def on_model_usage(self, data: ModelUsageData) -> None:
-        _gates[-1].note_spent(amounts_of(data.usage))
 
     async def on_sample_end(self, data: SampleEnd) -> None:
         _gates[-1].end(data.sample)

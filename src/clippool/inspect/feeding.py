@@ -3,8 +3,8 @@
 import asyncio
 import contextvars
 import uuid
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import wraps
 from typing import Any
@@ -13,18 +13,19 @@ import anyio
 from inspect_ai import SampleSource, Task, TaskSource, enqueue_sample, enqueue_task, eval_async
 from inspect_ai._util.file import absolute_file_path
 from inspect_ai.dataset import Sample
-from inspect_ai.hooks import Hooks, ModelUsageData, RunStart, SampleInit, SampleStart, TaskStart, hooks
+from inspect_ai.hooks import Hooks, RunStart, SampleInit, SampleStart, TaskStart, hooks
 from inspect_ai.log import EvalLog, EvalSample
 from inspect_ai.log._samples import ActiveSample, sample_active
 from inspect_ai.scorer import Score, Scorer, Target
-from inspect_ai.solver import TaskState
+from inspect_ai.solver import Generate, Plan, TaskState
 
 from clippool.formats.readers.inspect_tasks import STAMP
 from clippool.inspect.epochs import Epoch, Run, before_cleanup
-from clippool.inspect.usage import amounts_of
+from clippool.inspect.usage import hear_of_calls
 from clippool.model.preparing import setting_up
 from clippool.model.shard import Rollout
-from clippool.model.stages import Stages
+from clippool.model.spending import Amounts
+from clippool.model.stages import STAGES, Stages
 
 MAX_LOG_EPOCHS = 1000  # Inspect writes a log whole each time, and keeps some of each epoch in memory
 UNLIMITED = 4096  # the worker decides how much runs at once
@@ -96,7 +97,7 @@ class _Feed(SampleSource):
         @wraps(scorer)
         async def score(state: TaskState, target: Target) -> Score | None:
             request = self._running[str(state.sample_id), state.epoch]
-            with anyio.CancelScope() as request.scoring:
+            with anyio.CancelScope() as request.scoring, _without_exits():
                 if not request.is_stopped:
                     return await scorer(state, target)
             raise RuntimeError("the rollout was stopped")
@@ -143,16 +144,18 @@ class _Feed(SampleSource):
             active.interrupt("cancel")
 
     def note_begun(self, active: ActiveSample) -> None:
-        self._running[str(active.sample.id), active.epoch].stages.note_start()
+        (stages := self._running[str(active.sample.id), active.epoch].stages).note_start()
+        stages.adopt()
 
-    def note_usage(self, data: ModelUsageData) -> None:
+    def note_spent(self, amounts: Amounts) -> None:
         """Any of its rollouts will do, since all are of one job."""
-        any(request.stages.note_spent(amounts_of(data.usage)) for request in self._running.values())
+        any(request.stages.note_spent(amounts) for request in self._running.values())
 
     def _note_end(self, state: TaskState) -> None:
         """Inspect tells of a sample only once its sandbox has gone, so it is not yet known if it failed."""
         request = self._running[str(state.sample_id), state.epoch]
         request.stages.note_set_up()
+        STAGES.set(None)
         if len(request.results) + 1 == len(request.epochs):
             request.on_scores([*request.results, Epoch(state.scores or {}, "unknown", 0, 0)], self._uri)
 
@@ -167,7 +170,7 @@ class _Feed(SampleSource):
 
     async def sample_complete(self, sample: EvalSample) -> None:
         request = self._running[str(sample.id), sample.epoch]
-        request.results.append(Epoch.of(sample))
+        request.results.append(Epoch.of(sample, request.active, request.stages))
         request.active = None
         if request.is_done or self._context is None:
             request.ended.set()
@@ -204,10 +207,33 @@ class _Hooks(Hooks):
             if feed.eval_id == data.eval_id and (active := sample_active()):
                 feed.note_begun(active)
 
-    async def on_model_usage(self, data: ModelUsageData) -> None:
-        for feed in _evaluating[0].feeds.values():
-            if feed.eval_id == data.eval_id:
-                feed.note_usage(data)
+
+def _note_spent(amounts: Amounts) -> None:
+    if _evaluating and (active := sample_active()):
+        for feed in [*_evaluating[0].feeds.values()]:
+            if feed.eval_id == active.eval_id:
+                feed.note_spent(amounts)
+
+
+@contextmanager
+def _without_exits() -> Iterator[None]:
+    """An exit would end the log, with every other rollout in it. So it is its own epoch's error."""
+    exits = SystemExit, KeyboardInterrupt
+    try:
+        yield
+    except (*exits, BaseExceptionGroup) as error:
+        if isinstance(error, BaseExceptionGroup) and not error.subgroup(exits):
+            raise
+        raise RuntimeError(repr(error)) from error
+
+
+async def _solve(plan: Plan, state: TaskState, generate: Generate) -> TaskState:
+    with _without_exits() if _evaluating else nullcontext():
+        return await _solve_plainly(plan, state, generate)
+
+
+_solve_plainly, Plan.__call__ = Plan.__call__, _solve  # type: ignore[method-assign, assignment]
+hear_of_calls(_note_spent)
 
 
 class Feeder(TaskSource):
@@ -215,7 +241,8 @@ class Feeder(TaskSource):
 
     def __init__(self, options: dict[str, Any]) -> None:
         own: dict[str, Any] = {"max_samples": UNLIMITED, "max_tasks": UNLIMITED, "fail_on_error": False}
-        self._options: dict[str, Any] = {"max_sandboxes": UNLIMITED} | options | own
+        queues = dict.fromkeys(["max_sandboxes", "max_subprocesses"], UNLIMITED)
+        self._options: dict[str, Any] = queues | options | own
         del self._options["display"]  # only `eval` takes it, and the one that made the plan has set it
         self.feeds: dict[str, _Feed] = {}  # by id
         self._waiting: list[_Feed] = []  # not yet given to Inspect
@@ -282,6 +309,7 @@ class Feeder(TaskSource):
         self._hand_over()
 
     async def _serve(self) -> None:
+        STAGES.set(None)  # it serves every job, whichever rollout began it
         while given := self._waiting.copy():
             _evaluating[:], why = [self], "Inspect's evaluation ended early"
             try:

@@ -4,13 +4,14 @@ import logging
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from functools import reduce
 
-from inspect_ai.model import ModelUsage
+from inspect_ai.model import ModelUsage, _model
 
 from clippool.client import JobHandle
-from clippool.model.errors import ClippoolError, Conflict
+from clippool.model.errors import ClippoolError, Conflict, Invalid
 from clippool.model.spending import Amounts, added, checked
 
 TELL_EVERY_S = 1.0
@@ -18,9 +19,18 @@ TELL_EVERY_S = 1.0
 log = logging.getLogger(__name__)
 
 
-def amounts_of(usage: ModelUsage) -> Amounts:
-    """Inspect knows dollars only for a model whose prices it was given."""
-    return checked({"tokens": usage.total_tokens, "dollars": usage.total_cost})
+def hear_of_calls(note: Callable[[Amounts], object]) -> None:
+    """Inspect's own hook misses each call that passes a limit. It knows dollars only if it has the prices."""
+    add = _model._add_model_usage
+
+    def added_and_noted(model_name: str, usage: ModelUsage, role: str | None) -> None:
+        add(model_name, usage, role)
+        try:
+            note(checked({"tokens": usage.total_tokens, "dollars": usage.total_cost}))
+        except Invalid as error:
+            log.warning("a call of %s is not counted: %s", model_name, error)
+
+    _model._add_model_usage = added_and_noted
 
 
 class Tab:

@@ -3,14 +3,18 @@
 import json
 import os
 import socket
+import threading
+from collections.abc import Callable
 from contextlib import suppress
-from typing import SupportsFloat
+from typing import Any, SupportsFloat
 
 from clippool.model.spending import Amounts, checked
 from clippool.model.stages import STAGES
 
 ADDRESS = "CLIPPOOL_SPEND"  # in the environment: where a task's process hears of what others spend for it
 SEND_S = 10.0
+
+_call = threading.local()  # not a context, which a shared task or a fork would inherit and keep
 
 
 def spend(**amounts: SupportsFloat | None) -> None:
@@ -22,14 +26,29 @@ def spend(**amounts: SupportsFloat | None) -> None:
     if not (given := checked(amounts)):
         return
     if not ((stages := STAGES.get()) and stages.note_spent(given)) and (address := os.environ.get(ADDRESS)):
-        _send(address, stages.job_token if stages else 0, given)
+        _send(address, stages.id if stages else 0, given)
+
+
+def paid_by(job_token: int, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:
+    """Call it for that job, in any thread or process, even if the rollout that asked for it has ended."""
+    before, _call.payer = getattr(_call, "payer", (0, 0)), (os.getpid(), job_token)
+    try:
+        return function(*given, **named)
+    finally:
+        _call.payer = before
+
+
+def payer() -> int:
+    """The job of the call of `paid_by` that this code is in, or 0."""
+    pid, job_token = getattr(_call, "payer", (0, 0))
+    return job_token if pid == os.getpid() else 0
 
 
 def socket_address(address: str) -> str:
     return "\0" + address[1:] if address.startswith("@") else address
 
 
-def _send(address: str, job_token: int, amounts: Amounts) -> None:
+def _send(address: str, draw: int, amounts: Amounts) -> None:
     """A process may outlive its worker, and then has nobody to tell."""
     with (
         socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender,
@@ -38,4 +57,4 @@ def _send(address: str, job_token: int, amounts: Amounts) -> None:
         secret, _, place = address.partition(":")
         sender.settimeout(SEND_S)
         sender.connect(socket_address(place))
-        sender.send(json.dumps([secret, os.getpgrp(), job_token, amounts]).encode())
+        sender.send(json.dumps([secret, payer(), os.getpgrp(), draw, amounts]).encode())

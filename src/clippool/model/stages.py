@@ -10,7 +10,14 @@ class Stages:
 
     on_error: Mapping[str, float] | None = None  # the job's `score_on_error`, by metric
     on_timeout: Mapping[str, float] | None = None
-    job_token = 0
+    id = 0  # of its draw, within its worker
+
+    def adopt(self) -> None:
+        """What runs in this context from now on is this rollout's, with its output, commands and costs."""
+
+    def is_own(self, error: BaseException) -> bool:
+        """Whether a part of it that raised this may get the declared score."""
+        return True
 
     def note_spent(self, amounts: dict[str, float]) -> bool:
         """Returns whether its worker has been told."""
@@ -43,6 +50,7 @@ def of_caller() -> Stages:
         on_error=caller.on_error, on_timeout=caller.on_timeout, note_scores_so_far=caller.note_scores_so_far
     )
     vars(stages).update(note_spent=caller.note_spent, note_failed_part=caller.note_failed_part)
+    vars(stages).update(adopt=caller.adopt, is_own=caller.is_own)
     return stages
 
 

@@ -64,6 +64,7 @@ class Leader:
     queue: deque = field(default_factory=deque)
     held: dict = field(default_factory=dict)
     briefs: dict = field(default_factory=dict)
+    spent: dict = field(default_factory=dict)
     hello: Hello | None = None
     session: int = -1
     slots: int = 0
@@ -95,7 +96,9 @@ class Leader:
         scores_at = FRAME.size + events * EVENT.size
         text_at = scores_at + 8 * scores
         if readings := frame[text_at + text : len(frame) - hello]:
-            msgspec.msgpack.decode(readings, type=Readings)
+            self.spent |= {
+                job: one for job, (_, one) in msgspec.msgpack.decode(readings, type=Readings).items()
+            }
         assert len(frame) == text_at + text + len(readings) + hello
         assert bool(hello) == (leader != 0 and number == 0)
         if leader == self.id and hello and session > self.session:

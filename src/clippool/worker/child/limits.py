@@ -62,8 +62,8 @@ class Limits:
                 computed_s = lost_s * min(cpu_s / late_s, 1)
                 run.frozen_s += lost_s - computed_s
                 run.excused_s += 0 if run.is_alone else computed_s
-            elif (run.calls and waits_for_shared_pool(run)) or (
-                run.job.is_harness and is_loop_full and not run.is_alone
+            elif ((run.calls or run.result) and waits_for_shared_pool(run)) or (
+                run.is_setting_up and is_loop_full and not run.is_alone
             ):
                 run.excused_s += now - last
 
@@ -89,7 +89,7 @@ class Limits:
             fair_s = max(fair_s, run.held_s + self._loop.held_s(now) - run.frozen_s)
         elif run.is_alone:
             fair_s = now - run.started_at - run.frozen_s
-        elif run.task and not run.job.is_harness:
+        elif run.task:
             delay_s = self._loop.delay_s(run, now)
         elif run.thread:  # while it computes, it takes turns with the others that do
             cpu_s = _cpu_s_of(run.thread)

@@ -41,7 +41,7 @@ class Job:
         self.spent: Amounts = {}  # in this process
         self.loader = loader_of(function) if brief.affinity else None
         self.is_async = inspect.iscoroutinefunction(function)
-        # A harness runs all its rollouts under tasks of its own, so the context does not say whose code runs.
+        # A harness runs all its rollouts under tasks of its own, and says by `adopt` whose code runs.
         self.is_harness = isinstance(function, TellsStages)
         self._sorted = sorted(range(len(brief.metrics)), key=brief.metrics.__getitem__) or [0]
 
@@ -106,6 +106,7 @@ class Run(Stages):
     set_up_s = staged_at_s = 0.0  # of its own time: that spent setting up, and when its stage last changed
 
     pool: object = None  # the last that it has used
+    result: Any = None  # of its last call to a `multiprocessing.Pool`
     calls: "dict[Future[Any], Any] | None" = None  # that are unfinished, with their pools
     offspring: list[Any] | None = None
     line: dict[int, bytes] | None = None  # by file: what it has printed since its last newline
@@ -147,9 +148,8 @@ class Run(Stages):
         """How long it has run, less the time that others cost it."""
         return max(now - self.started_at - self.excused_s, self.held_s) - self.frozen_s
 
-    @property
-    def job_token(self) -> int:  # type: ignore[override]
-        return self.grant.job
+    def adopt(self) -> None:
+        CURRENT.set(self)
 
     def note_spent(self, amounts: Amounts) -> bool:
         """A thread or task that outlives its draw may since have been given another's work."""

@@ -11,18 +11,19 @@ from contextlib import suppress
 
 import msgspec
 
-from clippool.model.errors import Invalid
 from clippool.model.spend import ADDRESS, socket_address
 from clippool.model.spending import Reading
 from clippool.worker.child.run import Run
+from clippool.worker.messages import Spent
 
-_decode = msgspec.json.Decoder(tuple[str, int, int, Reading]).decode
+_decode = msgspec.json.Decoder(tuple[str, int, int, int, Reading]).decode
 
 
 class Till:
-    """Make only one. Each message has its sender's process group, and the job that a fork was made in."""
+    """Make only one. Each message has its job if that is known, and its sender's process group and draw."""
 
     def __init__(self) -> None:
+        self.loading = 0  # the job for which the process is loading
         self._secret, name = secrets.token_hex(16), f"clippool-{secrets.token_hex(8)}"
         place = f"@{name}" if sys.platform == "linux" else os.path.join(tempfile.gettempdir(), name)
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
@@ -39,25 +40,20 @@ class Till:
         with suppress(OSError):
             while data := self.socket.recv(4096):
                 with suppress(msgspec.DecodeError):
-                    secret, group, token, amounts = _decode(data)
+                    secret, job, group, draw, amounts = _decode(data)
                     if secrets.compare_digest(secret.encode(), self._secret.encode()):
-                        self._charge(_spender(runs, group, token), amounts)
+                        self._charge(job or self._job_of(runs, group, draw), amounts, runs)
 
-    def _charge(self, run: Run | None, amounts: Reading) -> None:
-        why = "it came from a thread or process that no running rollout is known to have started"
-        try:
-            if run and run.note_spent(amounts):
-                return
-        except Invalid as error:
-            why = str(error)
-        if not self._has_warned:
+    def _job_of(self, runs: Collection[Run], group: int, draw: int) -> int:
+        """That of the running draw that started the sender, or else the only one that is at work, or 0."""
+        own = (run for run in runs if run.id == draw or any(one.pid == group for one in run.offspring or ()))
+        jobs = {run.grant.job for run in own} or {self.loading, *(run.grant.job for run in runs)} - {0}
+        return jobs.pop() if len(jobs) == 1 else 0
+
+    def _charge(self, job: int, amounts: Reading, runs: Collection[Run]) -> None:
+        if job and runs:
+            next(iter(runs)).journal.write(Spent(job, amounts))
+        elif not self._has_warned:
             self._has_warned = True
+            why = "it came from a thread or process that no running rollout is known to have started"
             print(f"clippool.spend: {amounts} counts for no job, since {why}", file=sys.stderr)
-
-
-def _spender(runs: Collection[Run], group: int, token: int) -> Run | None:
-    """Any draw of the right job will do."""
-    if len({run.job_token for run in runs}) == 1:
-        return next(iter(runs))
-    own = (run for run in runs if any(one.pid == group for one in run.offspring or ()))
-    return next(own, None) or next((run for run in runs if run.job_token == token), None)

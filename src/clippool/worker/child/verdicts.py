@@ -46,9 +46,8 @@ def verdict_on(
     is_others = (
         spoilt
         or run.is_setting_up
-        or has_lost_a_command(run)
         or any(map(is_of_set_up, [error, *real]))
-        or any(map(_is_of_the_machine, causes))
+        or not is_own(run, error)
         or (isinstance(real[0], asyncio.CancelledError) and _is_cancelled_by_other(run, real[0], now))
         or (isinstance(real[0], ValueError) and mend_output() and not run.is_alone)
     )
@@ -57,11 +56,22 @@ def verdict_on(
     stack = "".join(traceback.format_exception(error))
     print_for(run, stack)
     trace = trace_of(describe(real[0]), stack, run.output.decode(errors="ignore"))
-    signature = _signature_of(real[0])
+    # A harness or a library may raise every error again, from one line.
+    signature = _signature_of(next((one for one in _causes(real[0]) if not one.__cause__), real[0]))
     for cause in causes:
         traceback.clear_frames(cause.__traceback__)  # they hold its memory and its subprocesses
     kind = Happened.LOST if is_others else Happened.FAILED
     return Ended(run.id, now, kind, [], Cause.ERROR, trace, signature), spoilt
+
+
+def is_own(run: Run, error: BaseException) -> bool:
+    """Unless the system says otherwise. A harness asks this of each part of a rollout."""
+    causes = [cause for leaf in leaves_of(error) for cause in _causes(leaf)]
+    is_others = any(_is_of_the_machine(one) or _what_is_spoilt(run, one, lambda: False) for one in causes)
+    return not (is_others or has_lost_a_command(run))
+
+
+Run.is_own = is_own  # type: ignore[method-assign, assignment]
 
 
 def _causes(error: BaseException | None) -> Iterator[BaseException]:
@@ -71,6 +81,7 @@ def _causes(error: BaseException | None) -> Iterator[BaseException]:
             return
         yield error
         error = error.__cause__ or (None if error.__suppress_context__ else error.__context__)
+        error = error and leaves_of(error)[0]
 
 
 def _what_is_spoilt(run: Run, error: BaseException, has_grown: Callable[[], bool]) -> str:
