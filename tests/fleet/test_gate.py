@@ -121,6 +121,20 @@ async def test_each_task_of_each_worker_gets_its_own_answers_in_order(upgrades):
 
 @both_ways
 @scenario
+async def test_a_backlog_of_frames_waits_for_its_connection_to_drain(upgrades, monkeypatch):
+    monkeypatch.setattr(fleet, "BYTES_PER_S", 2**30)
+    node = await Node(upgrades=upgrades).start()
+    node.send = lambda _, data: node.sent.extend(relayed.decode(data).frames)
+    link = await connected(node.url)
+    for _ in range(10):
+        link.tasks[0].send(frame(bytes(4 * 2**20)))
+    assert link.is_clogged
+    await until(lambda: len(node.sent) == 10 or len(link.tasks[0].resets) > 1)
+    assert len(node.sent) == 10 and not link.is_clogged
+
+
+@both_ways
+@scenario
 async def test_a_gate_sheds_each_worker_once_so_one_that_knows_no_other_stays(upgrades):
     busy, other = await Node(1, upgrades).start(), await Node(2, upgrades).start()
     links = {"moves": await connected(busy.url, other.url), "stays": await connected(busy.url)}

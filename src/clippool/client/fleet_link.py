@@ -26,7 +26,7 @@ PATIENCE_S, MAX_PATIENCE_S = 0.5, 10.0  # for the answer to a ping, or for a new
 RETRY_S, MAX_RETRY_S = 0.02, 1.0
 SETTLED_S = 10.0  # a connection that has lasted so long ends a run of failures
 CLOSE_S = 1.0
-MAX_UNSENT_BYTES = 2 * gate.MAX_PACKET_BYTES
+CLOGGED_BYTES = 2**20  # that await their turn on the connection
 
 logger = logging.getLogger(__name__)
 
@@ -75,11 +75,7 @@ class _Connection(Framed):
             self._timer = self._loop.call_later(PING_AFTER_S, self._ping)
 
     def _write(self, data: bytes) -> None:
-        if self.error or self.transport.is_closing():
-            return
-        if self.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-            self.end(Unavailable(f"{self.url} does not read what it is sent"))
-        else:
+        if not (self.error or self.transport.is_closing()):
             self.transport.write(data)
 
     def _ping(self) -> None:
@@ -189,6 +185,11 @@ class FleetLink:
     @property
     def is_down(self) -> bool:
         return not self._working
+
+    @property
+    def is_clogged(self) -> bool:
+        """Make no frames meanwhile. A gate that reads nothing is soon silent, and another takes its place."""
+        return bool((working := self._working) and working.transport.get_write_buffer_size() > CLOGGED_BYTES)
 
     @property
     def _working(self) -> _Connection | None:

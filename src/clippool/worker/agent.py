@@ -136,7 +136,7 @@ class Worker:
             if self._witness.take():
                 self._machine.signalled(max(self._unsignalled_at, self._told_at), now)
             self._unsignalled_at = now
-        for instruction in self._machine.poll(now):
+        for instruction in self._machine.poll(now, is_clogged=self._link.is_clogged):
             if isinstance(instruction, Send):
                 self._channels[instruction.task].send(instruction.frame)
                 self._tend_peers(instruction.task, now)

@@ -29,6 +29,7 @@ from clippool.worker.shard_crew import ShardCrew
 from clippool.worker.uplink import Order, Uplink
 
 LINGER_S = 2.0  # for which a leaving worker waits for an answer, and for the receipts of ends with no score
+CLOGGED_S = 0.02  # between its looks at a connection that has yet to drain
 IDLE_FRAMES_A_SECOND = 10  # a worker with more tasks than this rests from those that have no job
 
 _GRANT, _FORGET = int(Do.GRANT), int(Do.FORGET)
@@ -69,11 +70,14 @@ class WorkerMachine:
     def is_busy(self) -> bool:
         return any(process.running or process.waiting for process in self._crew.processes.values())
 
-    def poll(self, now: float) -> list[Instruction]:
+    def poll(self, now: float, *, is_clogged: bool = False) -> list[Instruction]:
+        """While its connection `is_clogged`, what has happened waits to be told."""
         if self.has_left:
             return []
         out: list[Instruction] = [*self._crew.poll(now)]
         self.has_left = self._crew.is_leaving and self._may_leave(now)
+        if is_clogged and self.frames_at <= now:
+            self.frames_at = now + CLOGGED_S
         if self._has_loaded and (self.has_left or self.frames_at <= now):
             uplinks = self._uplinks.values()
             due = [one for one in uplinks if self.has_left or one.beat_at <= now or one.urgent_at <= now]

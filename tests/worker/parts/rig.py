@@ -16,7 +16,7 @@ PATIENCE_S = 60
 class Link:
     def __init__(self, leaders, delay_s=0):
         self._leaders, self._delay_s, self._closed = leaders, delay_s, asyncio.Event()
-        self.is_cut = False
+        self.is_cut = self.is_clogged = False
 
     def channel(self, task, on_answer, on_reset):
         def send(frame):

@@ -291,3 +291,10 @@ def test_a_beat_that_changes_a_little_with_each_answer_adds_no_frames():
         world.leader.beat_s = world.random.uniform(0.49, 0.51)
         world.run(0.1)
     assert 195 <= len(world.sent) <= 205
+
+
+def test_no_frame_is_made_while_the_connection_is_clogged():
+    world = World(scoring(lambda: 1))
+    world.run(1)
+    assert not world.machine.poll(10, is_clogged=True) and world.machine.wake_at < 11
+    assert world.machine.poll(11)
