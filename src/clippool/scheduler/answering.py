@@ -3,7 +3,7 @@
 import numpy as np
 
 from clippool.model.text_spans import gather_text
-from clippool.scheduler import resting
+from clippool.scheduler import briefs, resting
 from clippool.scheduler.columns import Array, are_first, grouped, ranks, sizes_of, totals, where
 from clippool.scheduler.interface import Messages
 from clippool.scheduler.state import State
@@ -34,6 +34,7 @@ def answers(state: State, now: float) -> Messages:
     is_due[waiting.compress(workers.asked_at.take(waiting) > now - gather_s)] = False
     is_due &= workers.is_linked
     is_sent, sent = is_saved & is_due.take(worker), NO_MESSAGES
+    is_sent[is_sent] = ~briefs.must_wait(state, rows.compress(is_sent), now)
     draws.owing.add(rows.compress(~is_sent))
     if len(due := where(is_due)):
         rows = rows.compress(is_sent)
@@ -131,8 +132,8 @@ def _briefs(state: State, due: Array, own: Array, job: Array, held: Array) -> Se
     keys[len(held) :] = own * width + 2 * job + 1
     keys.sort()  # so a grant comes first only if no seat has its worker and job
     whose, twice = np.divmod(keys.compress(are_first(keys >> 1) & (keys & 1).astype(bool)), width)
-    briefs = jobs.brief.take(twice >> 1).tolist()
-    return b"".join(briefs), totals(whose, sizes_of(briefs), len(due))
+    pieces = jobs.brief.take(twice >> 1).tolist()
+    return b"".join(pieces), totals(whose, sizes_of(pieces), len(due))
 
 
 def _with_retells(state: State, sent: Messages) -> Messages:
