@@ -22,7 +22,7 @@ from tests.fleet.scenarios import scenario, until
 
 
 class Echo:
-    closes_at, take_awaited, ending_jobs, idle_s = math.inf, list, list, 1.0
+    closes_at, take_awaited, ending_jobs, idle_s, sleep_s = math.inf, list, list, 1.0, 0.0
 
     def __init__(self, leader_id, now):
         self.turns, self._unanswered, self.judge = [], None, MagicMock(found=[], probations={}, units=0)
@@ -170,3 +170,13 @@ async def test_after_a_costly_turn_loading_has_the_core_for_a_while(monkeypatch,
     else:
         clock.return_value += 0.051 * leader.LOADING_TIMES
     await until(lambda: rig.answers["gate1"] == sent + later)
+
+
+@scenario
+async def test_a_leader_with_jobs_and_no_worker_takes_ever_fewer_turns(monkeypatch):
+    rig = Rig(monkeypatch)
+    rig.hear(1, [0])
+    own = rig.scheduling.leaders["t"]
+    own.jobs, own.scheduler.sleep_s = Mock(), 20
+    pauses_s = [own._pause_s(time.monotonic() + quiet_s) for quiet_s in (0, 8, 1000)]
+    assert pauses_s == pytest.approx([leader.QUIET_TURN_S, 2, 20], rel=0.5)

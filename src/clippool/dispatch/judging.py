@@ -73,21 +73,23 @@ class Judging:
         self._recalling.remove(job)
 
     async def _restore(self) -> None:
+        """A read that is late goes on, and its jobs go on without it meanwhile."""
         self._judge.pauses += 1
+        has_read = asyncio.Event()
+        self._port.spawn(self._read(has_read))
         try:
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._read(), RESTORE_S)
+                await asyncio.wait_for(has_read.wait(), RESTORE_S)
         finally:
             self._change(self._go_on)
-        if self._store_at is None:
-            await self._read()
 
-    async def _read(self) -> None:
+    async def _read(self, has_read: asyncio.Event) -> None:
         while not self._is_closed:
             with suppress(Unavailable):
                 packed = (await self._port.stored(self._key)).get(self._key, b"")
                 self._change(partial(self._judge.restore, packed))
                 self._store_at = self._port.now() + STORE_EVERY_S
+                has_read.set()
                 return
             await asyncio.sleep(STORE_EVERY_S)
 

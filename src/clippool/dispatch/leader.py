@@ -30,6 +30,7 @@ from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
 from clippool.scheduler.scheduler import Scheduler
 
 QUIET_TURN_S = 0.1  # with no news, while it has jobs
+SLEEP_SHARE = 0.25  # with no worker, it sleeps so much of the time since its last news
 GATHER_SHARE = 1 / 6  # of what a busy leader adds to its gap. It waits so long for a turn's other saves
 MIN_EXTRA_GAP_S = 0.01
 EXTRA_SHARE = 0.1  # of a core. More extra turns would keep a busy leader from hearing of its saves
@@ -60,6 +61,7 @@ class Leader:
         self._timer: asyncio.TimerHandle | None = None
         self._extra_timer: asyncio.TimerHandle | None = None
         self._extra_from = self._loads_until = -math.inf
+        self._news_at = port.now()
         self._turned_at, self._pace, self._busy_s = -math.inf, turns.Pace(), reducer.ports.clock.busy_s
         self.spent_s = 0.0  # on turns, since its reducer last asked
         self._has_news = False  # so its next turn is due already
@@ -110,6 +112,7 @@ class Leader:
         self._turn_soon()
 
     def _turn_soon(self) -> None:
+        self._news_at = self._port.now()
         if not self._has_news:
             since_s = self._port.now() - self._turned_at
             self._turn_in(turns.wait_s(self._port.wall_s(), since_s, self._pace.gap_s, turns.LEADER_AFTER))
@@ -142,13 +145,19 @@ class Leader:
 
     def _turn(self, now: float) -> None:
         self._turned_at, self._has_news, spent_s = now, False, self.spent_s
-        self._turn_in(QUIET_TURN_S if self.jobs else self.scheduler.idle_s)
+        self._turn_in(self._pause_s(now))
         if not (is_clogged := self._store.is_clogged()):  # or else its frames wait, and it grants less
             self._work(now)
         if self._inbox or is_clogged:
             self._has_news = True
             self._turn_in(TURN_S * is_clogged)
         self._pace.note(self.spent_s - spent_s)
+
+    def _pause_s(self, now: float) -> float:
+        """Thousands of tasks may have jobs and no worker, and must not fill their reducer's core."""
+        if not self.jobs:
+            return self.scheduler.idle_s
+        return max(min(SLEEP_SHARE * (now - self._news_at), self.scheduler.sleep_s), QUIET_TURN_S)
 
     def _work(self, now: float) -> None:
         busy_s = self._busy_s()

@@ -1,5 +1,6 @@
 """What scheduling uses of its reducer. Any call that waits may raise `Unavailable`, and is safe to repeat."""
 
+import asyncio
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, Protocol
 
@@ -23,6 +24,7 @@ from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
 
 STORE_PREFIX = "scheduling/"
+MAX_STORE_CALLS = 4  # at once. Thousands of tasks may start here together, and a late answer is no use
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -50,7 +52,7 @@ class SchedulingPort:
         self.name, self._reducer, self._peers = reducer.name, reducer, reducer.peers
         self.verdicts, self.doubts = Verdicts(reducer), reducer.state.doubts
         self.deleted: Collection[int] = reducer.state.amendments.deleted  # jobs' keys
-        self._leadership = Leadership(reducer)
+        self._leadership, self._store_turns = Leadership(reducer), asyncio.Semaphore(MAX_STORE_CALLS)
         self._announcer = Announcer(reducer, self._leadership)
 
     def listen(self, listener: Listener) -> None:
@@ -126,15 +128,17 @@ class SchedulingPort:
     async def stored(self, prefix: str) -> dict[str, bytes]:
         """The small durable store: each key that starts with the prefix, and its value. May be stale."""
         start = (STORE_PREFIX + prefix).encode()
-        found = await self._reducer.ports.store.scan(start, start + PAST_ALL)
+        async with self._store_turns:
+            found = await self._reducer.ports.store.scan(start, start + PAST_ALL)
         return {one.key[len(STORE_PREFIX) :].decode(): one.value for one in found}
 
     async def store(self, key: str, value: bytes | None) -> None:
         """None deletes the key. The last write wins."""
         name = (STORE_PREFIX + key).encode()
         store = self._reducer.ports.store
-        (was,) = await store.read([name])
         puts, deletes = ({}, [name]) if value is None else ({name: value}, [])
-        (now,) = await store.commit(Txn({name: was.revision if was else 0}, puts, deletes))
+        async with self._store_turns:
+            (was,) = await store.read([name])
+            (now,) = await store.commit(Txn({name: was.revision if was else 0}, puts, deletes))
         if (now and now.value) != value:
             raise Unavailable(f"{key} was changed meanwhile")
