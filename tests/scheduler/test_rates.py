@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 from clippool.dispatch.loans import GATHER_S, UNLIMITED, Keeper, Loan
-from clippool.dispatch.pacing import MAX_REST_S, Backoff
 from clippool.model.causes import Cause
+from clippool.scheduler import census
+from clippool.scheduler.backoff import MAX_REST_S, Backoff
 from clippool.scheduler.limits import Starts
 from clippool.wire.fleet import Happened
 from tests.scheduler.agents import Agents, coin
@@ -161,7 +162,47 @@ def test_a_limit_speeds_up_again_once_its_service_does(first_per_s):
 def test_rare_refusals_and_those_of_a_worker_that_is_not_ready_slow_no_limit(run, share):
     world = limited([32] * 2, lambda *_: run if world.random.random() < share else 0.5, per_s=100)
     world.submit(100_000, limits=("x",))
-    assert [world.run_to(until).lent.per_s for until in range(2, 12)] == [100] * 10
+    rates = [world.run_to(until).scheduler._state.limits.per_s.min() for until in range(2, 12)]
+    assert rates == [100] * 10
+
+
+@pytest.mark.parametrize(("owner", "share"), [("b", 1), ("b", 0.5), ("a", 1)])
+def test_the_refusals_of_ten_jobs_do_not_slow_one_that_is_served(owner, share):
+    def run_of(_, held):
+        return REFUSED if held.token != job.token and world.random.random() < share else 0.5
+
+    world = limited([64] * 2, run_of, 64)
+    job = world.submit(100_000, owner="a", limits=("x",))
+    for _ in range(10):
+        world.run_to(3).submit(10_000, owner=owner, limits=("x",))
+    times = start_times(world.run_to(40), job)
+    assert np.count_nonzero(times > 30) > 10 * 40
+
+
+def test_an_urgent_job_that_is_refused_stops_preempting():
+    world = Limited([8], lambda _, held: 6 if held.token == job.token else REFUSED._replace(retry_s=3), {})
+    job = world.submit(1000)
+    world.run_to(2).submit(1000, priority=5, preempts=True)
+    assert world.run_to(40) and len(job.lost) <= 8
+
+
+def wanted(world):
+    return {one.need: one.wanted_slots for one in world.scheduler.queue("t", census.Asked()).pools}
+
+
+@pytest.mark.parametrize(("size", "per_s", "slots"), [(100, math.inf, 100), (UNLIMITED, 2, 40), (0, 2, 0)])
+def test_jobs_want_the_slots_that_their_limit_allows_however_small_the_pool(size, per_s, slots):
+    world = limited([4], about(20), size, per_s, turn_s=0.1)
+    for _ in range(3):
+        world.submit(2000, limits=("x",))
+    assert wanted(world.run_to(200))[""] == pytest.approx(slots, rel=0.25)
+
+
+def test_a_pool_with_no_worker_is_wanted_while_another_runs_under_the_same_limit():
+    world = limited([4], about(100), 64)
+    world.submit(2, limits=("x",))
+    world.submit(200, limits=("x",), needs=("docker",))
+    assert wanted(world.run_to(10))["docker"] == 64
 
 
 def test_a_limit_goes_on_after_refusals_that_came_long_after_their_starts():

@@ -76,7 +76,7 @@ def test_jobs_want_only_the_slots_that_their_limits_let_them_use():
     world.run(1)
     assert {version: counts[2] for (version, _), counts in pools(world).items()} == {"own": 3, "named": 1}
     world.worker(4, task_version="named")
-    world.scheduler.allow("api", 10, world.now + 100, world.now)
+    world.scheduler.allow("api", 10, world.now + 100, world.now, size=10)
     world.run(5)
     assert pools(world)["named", ""] == (296, 4, 10, 0, 4)
 

@@ -56,8 +56,9 @@ class Borrower:
             loan.hear(allowance)
             if loan.number == allowance.number:
                 permits = allowance.permits * (loan.lapses_at > lapsed_at)  # a copy brings none
+                size = max(loan.allowed, 1) if allowance.size is None else allowance.size
                 self._scheduler.allow(
-                    allowance.limit, loan.allowed, loan.lapses_at, now, allowance.per_s, permits
+                    allowance.limit, loan.allowed, loan.lapses_at, now, allowance.per_s, permits, size
                 )
 
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from clippool.dispatch.pacing import Backoff, Pacer
+from clippool.dispatch.pacing import Pacer
 from clippool.scheduler.limits import Starts
 
 LOAN_S = 2.0  # how long an allowance lasts, from when it was asked for
@@ -42,8 +42,9 @@ class Allowance(msgspec.Struct, array_like=True, tag=11, gc=False):
     sent_at: float
     number: int
     allowed: int
-    per_s: float = math.inf  # the limit's present rate, over all tasks
+    per_s: float = math.inf  # the limit's rate, over all tasks
     permits: int = 0  # further starts
+    size: int | None = None  # the limit's, over all tasks, if that is known
 
 
 @dataclass(slots=True)
@@ -73,7 +74,6 @@ class _Borrower:
     is_known: bool = False
     holds: int = 0  # what it runs or may run, by its own latest word
     wanted: int = 0
-    starts: Starts = field(default_factory=Starts)
     unused_from: float = math.inf  # since when it has been free to start something, and has run nothing
     is_stalled: bool = False  # so it is lent only one slot, until it uses that
     unconfirmed: list[tuple[int, int, float]] = field(default_factory=list)  # number, allowed and end
@@ -104,7 +104,7 @@ class Keeper:
     def __init__(self, opens_at: float, first_number: int = 0) -> None:
         self._opens_at, self._number = opens_at, first_number
         self._borrowers: dict[str, _Borrower] = {}  # by task, the one that has had nothing for longest first
-        self._pacer, self._backoff = Pacer(), Backoff()
+        self._pacer = Pacer()
 
     def is_idle(self, now: float) -> bool:
         return now - max((one.heard_at for one in self._borrowers.values()), default=now) > FORGET_S
@@ -124,10 +124,10 @@ class Keeper:
         own = self._borrowers.setdefault(task := demand.task, _Borrower(now))
         if own.leader != demand.leader:  # the task's last leader may be using its loan still
             own.unconfirmed = [(UNLIMITED**2, own.most, own.heard_at + LOAN_S)]
-            own.leader, own.sent_at, own.starts = demand.leader, -math.inf, demand.starts
-        permits, rate = 0, math.inf if per_s is None else min(per_s, self._backoff.per_s)
-        if demand.sent_at > own.sent_at and per_s is not None:
-            permits, rate = self._pace(own, demand, per_s, now)
+            own.leader, own.sent_at = demand.leader, -math.inf
+        permits, rate = 0, math.inf if per_s is None else per_s
+        if demand.sent_at > own.sent_at and rate < math.inf and now >= self._opens_at:
+            permits = self._pacer.take(task, demand.starts.wanted, demand.starts.permits, rate, now)
         if demand.sent_at >= own.sent_at:
             own.sent_at, own.wanted, own.is_known = demand.sent_at, demand.wanted, demand.running is not None
             own.holds = max(own.holds if demand.running is None else demand.running, demand.allowed)
@@ -142,17 +142,8 @@ class Keeper:
         self._number += 1
         own.unconfirmed.append((self._number, allowed, now + LOAN_S))
         return Allowance(
-            demand.limit, task, demand.leader, demand.sent_at, self._number, allowed, rate, permits
+            demand.limit, task, demand.leader, demand.sent_at, self._number, allowed, rate, permits, size
         )
-
-    def _pace(self, own: _Borrower, demand: Demand, per_s: float, now: float) -> tuple[int, float]:
-        """Returns the task's new permits, and the limit's rate."""
-        old, own.starts = own.starts, (new := demand.starts)
-        started, refused = max(new.started - old.started, 0), max(new.refused - old.refused, 0)
-        self._backoff.note(started, refused, new.retry_s, now)
-        if (per_s := min(per_s, self._backoff.per_s)) == math.inf or now < self._opens_at:
-            return 0, per_s
-        return self._pacer.take(demand.task, new.wanted, new.permits, per_s, now), per_s
 
     def _allowed(self, task: str, size: int | None, now: float) -> int:
         if size == UNLIMITED:

@@ -2,8 +2,6 @@
 
 A `Pacer` makes *permits* at the limit's rate, and shares them between the tasks that want some. Each permit
 starts one rollout. A permit that is lost on its way is not made up for, so a fault can only slow the limit.
-
-That rate is the declared one, unless a `Backoff` has found that the service takes less.
 """
 
 import math
@@ -13,60 +11,6 @@ from clippool.model.named_limits import BURST_S
 
 SAVED_S = 0.15  # for so long, permits that nobody has asked for are kept. Leaders ask more often
 WANTED_S = 0.5  # after which a silent task gets no more
-ROUND_S, ROUND_STARTS = 1.0, 4  # a round has at least so many, unless all of them were refused
-TOLERATED = 0.1  # of a round's starts. A service may refuse a few whatever the rate
-FIRST_GROWTH, UNUSED_TIMES = 0.04, 4
-MAX_REST_S = 10.0
-
-
-class Backoff:
-    """Learns from `RetryLater` how many starts a second the service takes.
-
-    After a round with many refusals, `per_s` is what the service took in it. After any other it grows, twice
-    as much each time. While the service takes nothing, the limit *rests*, and only tries one now and then.
-    """
-
-    def __init__(self) -> None:
-        self._per_s, self._growth, self._rest_s = math.inf, FIRST_GROWTH, 0.0
-        self._began_at: float | None = None
-        self._started = self._refused = 0
-        self._retry_s = 0.0
-
-    @property
-    def per_s(self) -> float:
-        if self._rest_s:
-            return 1 / self._rest_s
-        # With no rate yet, a round that goes badly must not use the rest of its time for more of the same.
-        return 0 if self._per_s == math.inf and self._is_refusing else self._per_s
-
-    @property
-    def _is_refusing(self) -> bool:
-        return self._refused > max(TOLERATED * self._started, 1)
-
-    def note(self, started: int, refused: int, retry_s: float, now: float) -> None:
-        """So many more were heard to start, and to be refused. The latest asked to wait so long."""
-        if self._began_at is None or (started and not self._started):
-            self._began_at = now - min(1 / self.per_s, ROUND_S) if self.per_s else now
-        self._started, self._refused = self._started + started, self._refused + refused
-        self._retry_s = retry_s if refused else self._retry_s
-        is_empty = not self._started and self.per_s > 0  # at a rate of 0, no start would ever end the round
-        if (took_s := now - self._began_at) < ROUND_S + (self._rest_s > 0) * ROUND_S or is_empty:
-            return
-        taken = self._started - self._refused
-        if taken <= 0 and (self._rest_s or self._is_refusing):
-            self._rest_s = min(max(self._retry_s, ROUND_S), MAX_REST_S)
-        elif self._rest_s:
-            self._rest_s = 0
-        elif self._is_refusing:
-            self._per_s, self._growth = min(max(taken / took_s, 1 / MAX_REST_S), self._per_s), FIRST_GROWTH
-        elif self._started < ROUND_STARTS and self._per_s < math.inf:
-            return
-        elif self._per_s > UNUSED_TIMES * self._started / took_s:
-            self._per_s = math.inf
-        else:
-            self._per_s += self._growth * max(self._per_s, 1)
-            self._growth = min(2 * self._growth, 1)
-        self._began_at, self._started, self._refused = now, 0, 0
 
 
 @dataclass(slots=True)

@@ -9,12 +9,12 @@ import numpy as np
 from clippool.model.sharing import may_read
 from clippool.model.steering import DEFAULT_ROWS, Pool, Queue, QueuedJob, Running, Started
 from clippool.model.tokens import may_see_worker
-from clippool.scheduler import limits
+from clippool.scheduler import lengths, limits
 from clippool.scheduler.columns import Array, before, grouped, totals, where
 from clippool.scheduler.dealing import are_present, are_sound
 from clippool.scheduler.eligibility import key_of_needs
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, LISTED, OPEN, QUEUED, RESERVED, TRIAL
+from clippool.scheduler.tables import ACTIVE, BINS, LISTED, OPEN, QUEUED, RESERVED, TRIAL
 from clippool.wire.fleet import Happened
 
 _IS_LEFT = np.isin(np.arange(256), (QUEUED, LISTED, OPEN, RESERVED))  # by phase
@@ -98,7 +98,7 @@ def _parts(
 
 
 def wanted_slots(state: State) -> Array:
-    """By job. A named limit lends nothing to a task with no worker, so its jobs then want one slot."""
+    """By job: the work that runs or waits, within its limits."""
     jobs = state.jobs
     fresh = jobs.undealt - jobs.kept_back
     calls = -(-fresh // jobs.shard_cards) + np.minimum(jobs.left - jobs.undealt, jobs.busy + 1)
@@ -106,13 +106,36 @@ def wanted_slots(state: State) -> Array:
     wanted = np.minimum(
         np.minimum(wanted, jobs.busy + limits.own_room(state)), np.where(jobs.is_out, 1, wanted)
     )
-    if len(own := where((jobs.limits[:, 0] > 0) & (jobs.stage == ACTIVE))):
-        own = grouped(own, jobs.limits[own, 0])
-        limit, more = jobs.limits[own, 0], np.maximum(wanted - jobs.busy, 0).take(own)
-        is_idle = np.bincount(limit, jobs.busy.take(own)).take(limit) == 0
-        room = np.maximum(limits.room(state).take(own), is_idle)
-        wanted[own] = jobs.busy.take(own) + (room - before(limit, more)).clip(0, more)
+    if state.limits.count:
+        at_once = _at_once(state)
+        for named in jobs.limits.T[jobs.limits.any(0)]:
+            # Each pool may want all of a limit, since it would get its share of one that others fill.
+            own = where((named > 0) & (jobs.stage == ACTIVE))
+            keys = np.fromiter(map(hash, map(attrgetter("version", "needs"), jobs.terms.take(own))), np.int64)
+            pool = np.unique(keys ^ named.take(own), return_inverse=True)[1]
+            own, pool = grouped(own, pool), np.sort(pool)
+            busy = jobs.busy.take(own)
+            more, room = np.maximum(wanted.take(own) - busy, 0), at_once.take(named.take(own))
+            room -= totals(pool, busy, len(own)).take(pool)
+            wanted[own] = busy + (room - before(pool, more)).clip(0, more)
     return wanted
+
+
+def _at_once(state: State) -> Array:
+    """By limit: how many draws it lets run. With a rate, that is the rate times their mean length."""
+    draws, jobs, groups, named = state.draws, state.jobs, state.groups, state.limits
+    most = named.size.copy()
+    if len(paced := where(named.per_s < np.inf)):
+        own = where((jobs.stage == ACTIVE) & np.isin(jobs.limits, paced).any(1))
+        finished, job = groups.finished[groups.rows_of(own)], own.repeat(groups.size.take(own))
+        rows = lengths.Running.timed(state)
+        ran_s = np.bincount(job, finished @ lengths.start_of(np.arange(BINS) + 0.5), jobs.capacity)
+        ran_s += np.bincount(draws.job.take(rows), draws.age.take(rows), jobs.capacity)
+        ended = np.bincount(job, finished.sum(1), jobs.capacity)
+        ran_s, ended = (limits.by_limit(state, np.ceil(one)).take(paced) for one in (ran_s, ended))
+        mean_s = np.maximum(ran_s, 1) / np.maximum(ended, 1)
+        most[paced] = np.minimum(most[paced], np.maximum(np.ceil(named.per_s[paced] * mean_s), 1))
+    return most
 
 
 def queue(state: State, task: str, asked: Asked, tokens: Iterable[int]) -> Queue:
