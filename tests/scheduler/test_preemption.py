@@ -1,12 +1,13 @@
 """A job that `preempts` takes the slots of its owner's less urgent draws, and biases neither job."""
 
 from collections import Counter
+from functools import partial
 
 import numpy as np
 import pytest
 
 from clippool.model.causes import Cause
-from tests.scheduler.agents import FORMS, having_run
+from tests.scheduler.agents import FORMS, Agents, coin, having_run
 from tests.scheduler.preempting import Figures, Interrupted
 from tests.scheduler.sweeps import Fleet
 
@@ -42,6 +43,16 @@ def test_a_whole_shard_may_be_a_victim_across_a_new_leader(form):
     world.finish(urgent, most_s=40)
     assert {row.cause for row in low.lost} == {Cause.PREEMPTED}
     assert max(Counter(row.rollout for row in having_run(low)).values()) == 1
+
+
+def test_a_list_is_lost_whole_even_if_it_ends_before_its_stop_arrives():
+    world = Agents([2] * 4, "list", coin(0.02, 0.1), save_s=0.1)
+    low = world.submit(300, 4)
+    for at in range(20):
+        world.after(1 + at / 2, partial(world.submit, 4, 1, **URGENT))
+    world.run(12)
+    losses = Counter((row.rollout // 4, row.draw, row.seconds) for row in having_run(low))
+    assert len(losses) > 10 and set(losses.values()) == {4}
 
 
 def test_the_youngest_go_first():

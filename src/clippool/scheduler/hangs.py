@@ -3,7 +3,7 @@
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import lengths, retries
+from clippool.scheduler import ending, lengths, retries, runs
 from clippool.scheduler.columns import Array, are_first, grouped, where
 from clippool.scheduler.lengths import Running
 from clippool.scheduler.retries import PATIENCE
@@ -90,4 +90,6 @@ def _learnt_limits_s(state: State, running: Running, at: Array) -> Array:
 def _time_out(state: State, rows: Array, may_score: Array, now: float) -> None:
     for row in rows.tolist():
         state.draws.text[row] = b"hung: no score for %.0f s" % state.draws.age[row]
+    others = runs.companions(state, rows)
     retries.fail(state, rows, np.full(len(rows), Cause.TIMEOUT.value), now, may_score=may_score)
+    ending.lose(state, others, Cause.TIMEOUT, now)

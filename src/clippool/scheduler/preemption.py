@@ -9,11 +9,12 @@ the estimator corrects for that.
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import ending
+from clippool.scheduler import ending, runs
 from clippool.scheduler.columns import Array, distinct, ranks, totals, where
 from clippool.scheduler.dealing import Dealer, are_sound
 from clippool.scheduler.lengths import Running
 from clippool.scheduler.state import State
+from clippool.scheduler.strikes import STREAK
 from clippool.scheduler.tables import ACTIVE, OPEN, TRIAL
 from clippool.wire.fleet import Do, Happened
 
@@ -22,11 +23,12 @@ def review(state: State, dealer: Dealer, waiting: Array, now: float) -> None:
     """`waiting` has the grants that have not been heard to start."""
     draws, jobs, workers = state.draws, state.jobs, state.workers
     is_urgent = (dealer.supply > 0) | (np.bincount(draws.job.take(waiting), minlength=jobs.capacity) > 0)
-    urgent = where(is_urgent & jobs.preempts & (jobs.stage == ACTIVE) & dealer.are_passing())
+    preempts = jobs.preempts & (jobs.handed_back < STREAK)  # or it would not use the slots
+    urgent = where(is_urgent & preempts & (jobs.stage == ACTIVE) & dealer.are_passing())
     for rank in distinct(jobs.owner[urgent] << 32 | 2**31 - jobs.priority[urgent]).tolist():
         is_own, priority = jobs.owner == rank >> 32, 2**31 - (rank & 0xFFFFFFFF)
         is_urgent, is_lower = (
-            is_own & jobs.preempts & (jobs.priority == priority),
+            is_own & preempts & (jobs.priority == priority),
             is_own & (jobs.priority < priority),
         )
         rows = Running.timed(state)
@@ -41,12 +43,8 @@ def review(state: State, dealer: Dealer, waiting: Array, now: float) -> None:
         )
         rows = rows.take(np.lexsort((-draws.began.take(rows), draws.worker.take(rows))))
         worker = draws.worker.take(rows)
-        ending.lose(
-            state,
-            rows.compress(ranks(worker) < _lacking(state, is_urgent).take(worker)),
-            Cause.PREEMPTED,
-            now,
-        )
+        rows = rows.compress(ranks(worker) < _lacking(state, is_urgent).take(worker))
+        ending.lose(state, runs.with_companions(state, rows), Cause.PREEMPTED, now)
         if state.has_affinities:
             _clear(state, workers.is_switching & is_urgent.take(workers.next_job, mode="clip"), is_lower, now)
 
@@ -72,7 +70,8 @@ def _clear(state: State, is_bound: Array, is_lower: Array, now: float) -> None:
     is_bound[draws.worker.take(rows).compress(~is_lower.take(draws.job.take(rows)))] = False
     rows = rows.compress(is_bound.take(draws.worker.take(rows)))
     has_begun = draws.told.take(rows) == Happened.STARTED.value
-    ending.lose(state, rows.compress(has_begun & ~draws.is_along.take(rows)), Cause.PREEMPTED, now)
+    heads = rows.compress(has_begun & ~draws.is_along.take(rows))
+    ending.lose(state, runs.with_companions(state, heads), Cause.PREEMPTED, now)
     rows = rows.compress(~(has_begun | draws.is_recalled.take(rows) | draws.is_follower.take(rows)))
     draws.is_recalled[rows] = True
     draws.owe(rows, Do.RECALL)

@@ -13,7 +13,7 @@ from clippool.model.spans import spans
 from clippool.scheduler import decks, pace
 from clippool.scheduler.columns import NO_ROWS, Array, are_first, before, distinct, totals, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import NO_LIMIT, QUEUED, RESERVED
+from clippool.scheduler.tables import NO_LIMIT, OPEN, QUEUED, RESERVED
 from clippool.wire.fleet import MAX_SEATS
 
 MAX_MEMBERS = MAX_SEATS // 2  # of one worker's runs
@@ -30,6 +30,22 @@ def found(state: State, jobs: Array) -> Array:
     state.runs.job[own] = jobs
     state.reserved.fit(state.runs.capacity)
     return own
+
+
+def companions(state: State, heads: Array) -> Array:
+    """The other open draws that run along with these. A stop must lose them at once, and at the same age.
+
+    Otherwise they would count just if their call ended before its worker heard of the stop.
+    """
+    draws = state.draws
+    if not state.runs.count or not len(own := draws.run.take(heads).compress(draws.run.take(heads))):
+        return NO_ROWS
+    rows = where(draws.is_along & (draws.phase == OPEN))
+    return np.setdiff1d(rows.compress(np.isin(draws.run.take(rows), own)), heads)
+
+
+def with_companions(state: State, heads: Array) -> Array:
+    return np.concatenate([heads, companions(state, heads)])
 
 
 def _reserve(state: State, rows: Array) -> None:

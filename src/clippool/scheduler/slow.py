@@ -237,4 +237,4 @@ def _stop(state: State, running: Running, now: float) -> None:
     at = at[may_stop]
     np.add.at(jobs.quick_draws, job[may_stop], beside[may_stop])
     note_ended(state, running.only(at), is_finished=False)
-    ending.lose(state, rows[may_stop], Cause.SLOW_WORKER, now)
+    ending.lose(state, runs.with_companions(state, rows[may_stop]), Cause.SLOW_WORKER, now)

@@ -46,6 +46,8 @@ class Block:
             self._add(end.scores, True)
         elif end.kind is Happened.FAILED and declared:
             self._add([declared.get(name) for name in self._names], True)
+        elif end.kind is Happened.HANDED_BACK and (self._scores or self._tries):
+            return None  # only this rollout waits, since the earlier ones have been drawn
         elif end.kind not in (Happened.FAILED, Happened.LOST) or end.cause is Cause.PREEMPTED:
             is_taken_back = end.kind is Happened.DENIED and self.seated.started_at is not None
             return replace(end, kind=Happened.LOST, cause=Cause.PREEMPTED) if is_taken_back else end

@@ -167,9 +167,10 @@ class ShardCall(Draw):
         self._scores += map(list, zip(*[rest] * self._metrics, strict=True))
         if self._together_at is not None:
             self._seconds = end.at - self._together_at
-            # They may be in the order of finishing, whose last are the slow outcomes.
+            # They may be in the order of finishing, whose last are the slow outcomes. But a seeded job has
+            # promised the same list in every call.
             is_sample = len(self.members) < blocks.rows - blocks.row_of(self._first)
-            if not end.is_in_order and (is_sample or self.brief.is_seeded):  # whose checks are samples
+            if is_sample and not (end.is_in_order or self.brief.is_seeded):
                 Random(f"{self.brief.seed} {self.shard}").shuffle(self._scores)
         self._is_doubtful |= end.is_doubtful
         if blocks.rollouts == 1:

@@ -16,6 +16,7 @@ from clippool.worker.messages import Decided, Ended, Event, Gave, Step, Stepped
 from clippool.worker.shard_call import Habit, ShardCall
 
 BEHIND_LOAD_S = 1.0  # for which a call waits for a process that is loading a model
+MIN_REST_S = 0.1  # of a block's rollout that was refused
 MAX_WAITS = 10  # see `ShardCall.waits`
 
 
@@ -34,6 +35,7 @@ class ShardCrew(Crew):
         self._open: dict[tuple[int, int], ShardCall] = {}  # by job and shard: those that grants may join
         self._blocks: dict[Draw, Block] = {}  # by the draws of their present rollouts
         self._singly: tuple[Brief, Brief] | None = None  # the last block's brief, and that of its rollouts
+        self._resting: dict[Draw, float] = {}  # of those, the ones that were refused, and until when
         self._forgotten: list[Draw] = []
         self._loads: list[ShardCall] = []
         self._patience, self._turns_away_at = Patience(), math.inf
@@ -41,7 +43,7 @@ class ShardCrew(Crew):
 
     @property
     def wake_at(self) -> float:
-        return min(super().wake_at, self._turns_away_at)
+        return min(super().wake_at, self._turns_away_at, *self._resting.values())
 
     @property
     def calls(self) -> list[ShardCall]:
@@ -72,9 +74,16 @@ class ShardCrew(Crew):
         call.join(draw, now)
         self._extend(call)
 
-    def _go_on(self, block: Block) -> None:
-        draw = block.next_draw(next(self._ids))
-        self._blocks[draw], self.unplaced[draw.grant.id] = block, draw
+    def _go_on(self, block: Block, refusal: Ended | None = None) -> None:
+        self._blocks[draw := block.next_draw(next(self._ids))] = block
+        if refusal:
+            self._resting[draw] = refusal.at + max(refusal.retry_s, MIN_REST_S)
+        else:
+            self.unplaced[draw.grant.id] = draw
+
+    def _end_rest(self, draw: Draw) -> None:
+        if self._resting.pop(draw, None) is not None:
+            self.unplaced[draw.grant.id] = draw
 
     def _hear_block(self, draw: Draw) -> None:
         block = self._blocks[draw]
@@ -82,7 +91,7 @@ class ShardCrew(Crew):
         if draw.end:
             del self._blocks[draw]
             if not (end := block.hear(draw.end)):
-                return self._go_on(block)
+                return self._go_on(block, draw.end if draw.end.kind is Happened.HANDED_BACK else None)
             seated.end = end
             self._note_member(seated)
         elif seated.started_at is None:
@@ -105,6 +114,7 @@ class ShardCrew(Crew):
         if not (call := draw.call):
             super().stop(draw, now, end)
         elif not draw.end:
+            self._end_rest(call)
             super().stop(call, now, end or draw.verdict)
 
     def hurry(self, draw: Draw) -> None:
@@ -116,6 +126,10 @@ class ShardCrew(Crew):
 
     def poll(self, now: float) -> list[Spawn | Tell | Kill]:
         """A call whose last seat is free, with no further grant beside that receipt, will get none."""
+        for draw in [one for one, until in self._resting.items() if until <= now or self.is_leaving]:
+            self._end_rest(draw)
+            if self.is_leaving:
+                super().recall(draw, now)
         while self._forgotten:
             member = self._forgotten.pop()
             if isinstance(call := member.call, ShardCall) and call.tail is member:

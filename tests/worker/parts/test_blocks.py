@@ -39,4 +39,10 @@ async def test_a_block_gives_its_rollouts_their_declared_scores_and_retries():
         outcome, scores, summary = await block(rig, {"5": RAISE})
         assert outcome == "SCORED UNACCOUNTED" and math.isclose(scores[0], 17 / 3) and summary[:2] == [4, [3]]
         assert (await block(rig, {"5": RAISE, "6": RAISE}))[0] == "LOST ERROR"
-        assert (await block(rig, {"5": "raise clippool.RetryLater(1)"}))[0] == "HANDED_BACK"
+        assert (await block(rig, {"4": "raise clippool.RetryLater(1)"}))[0] == "HANDED_BACK"
+
+
+async def test_a_refusal_costs_a_block_only_the_rollout_that_was_refused():
+    refused_once = "import os\nif not os.path.exists('no'):\n os.mkdir('no')\n raise clippool.RetryLater(0.2)"
+    async with rig_of(BLOCK) as rig:
+        assert await block(rig, {"6": refused_once}) == ("SCORED", (5.5,), [4, [4], [5]])

@@ -153,6 +153,12 @@ async def test_a_list_adds_a_fair_sample_of_its_scores_to_the_saved_ones():
         assert [row.scores[0] for row in rows] == [0.5] * 4 + [0] * 4
 
 
+async def test_a_seeded_lists_scores_stay_with_their_rollouts():
+    async with rig_of("def run(shard): return list(range(8))", 1) as rig:
+        await rig.ended(rows := shard(rig, 8, is_seeded=True) + shard(rig, 8, first=5, is_seeded=True))
+        assert [row.scores[0] for row in rows] == [*range(8), 5, 6, 7]
+
+
 async def test_a_list_answers_grants_that_come_after_its_end():
     async with rig_of("def run(shard): return list(range(100))", 1) as rig:
         rig.leader.seats = 16
