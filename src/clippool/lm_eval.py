@@ -67,6 +67,8 @@ class ShardFunction(Preparing):
         # As on the harness's command line and in `simple_evaluate`, though not in `evaluate`.
         self._options = {"fewshot_as_multiturn": bool(options.get("apply_chat_template"))} | options | _FIXED
         self._loaded: dict[str, Any] = {}
+        folders = getattr(task_manager, "include_path", None) or ()
+        self.code_folders = folders if isinstance(folders, list | tuple) else [folders]  # for the fingerprint
         self._group: Any = None  # if the task is one, once it is loaded
 
     @cached_property

@@ -162,3 +162,25 @@ def after_a_deployment(code):
 def test_the_record_of_workers_leaves_out_a_job_of_several_versions(code):
     record = SimpleNamespace(_doubts=SimpleNamespace(in_job=lambda fleet: frozenset()))
     assert any(Record._tallies(record, *after_a_deployment(code), {})) == (code == "old")
+
+
+@pytest.mark.parametrize(
+    ("version", "goes_on"),
+    [({"code": "old+more"}, True), ({"code": "new+more"}, False), ({"task_version": "old+more"}, False)],
+)
+def test_a_job_of_the_last_release_goes_on_where_the_first_part_of_the_fingerprint_is_its_own(
+    version, goes_on
+):
+    world, old, job = half_run(code="old")
+    old.die()
+    world.worker(**version)
+    world.run(120)
+    assert (len(job.counted()) == job.size) == goes_on
+
+
+def test_a_job_may_name_a_fingerprint_as_its_version():
+    world = World(steady(1), turn_s=0.05)
+    world.worker(code="a+b"), world.worker(64, code="a+c")
+    job = world.submit(20, task_version="a+b")
+    world.finish()
+    assert versions(job) == {"a+b"}

@@ -4,7 +4,7 @@ Workers that no rule tells apart are of one *kind*, and such jobs have one *audi
 rules are plain Python, and their answers are a small matrix. A new rule adds a field to `Terms` or `Traits`.
 """
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Container, Iterable, Mapping, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ from clippool.model.tokens import may_report
 from clippool.record.doubts import UNOWNED
 from clippool.scheduler.columns import NO_ROWS, Array, where
 from clippool.scheduler.tables import ACTIVE, JobTable, WorkerTable
+from clippool.wire.work import FINGERPRINT_JOINER
 
 STALE_CLASSES = 16  # the kinds and audiences that may pile up beyond twice those in use
 
@@ -39,6 +40,11 @@ class Traits(NamedTuple):
     name: str
     code: str  # its declared version, or else its fingerprint
     has: frozenset[str] = frozenset()  # as far as some job needs it
+
+    def has_any(self, versions: Container[str | None]) -> bool:
+        """The first part of a fingerprint is a version too, as which a job of release 0.16 knows the code."""
+        first = self.version or self.code.partition(FINGERPRINT_JOINER)[0]
+        return self.code in versions or first in versions
 
 
 def key_of_needs(needs: frozenset[str]) -> int:
@@ -94,7 +100,7 @@ class Eligibility:
         """By kind: who could run it but for verdicts, with one of these versions if any are given."""
         terms = self._jobs.terms[job]
         flags = (
-            _admits(terms, frozenset(), one) and one.code in (versions or [one.code]) for one in self._kinds
+            _admits(terms, frozenset(), one) and one.has_any(versions or [one.code]) for one in self._kinds
         )
         return np.array([False, *flags])
 
@@ -114,7 +120,7 @@ class Eligibility:
                 if not terms.versions:
                     self._chosen[terms] = self._heaviest(admitted)
                 versions = terms.versions or {self._chosen[terms]}
-                self._matrix[[self._kinds[one] for one in admitted if one.code in versions], audience] = True
+                self._matrix[[self._kinds[one] for one in admitted if one.has_any(versions)], audience] = True
         return self._matrix
 
     def meet(self, kind: Array, needs: Array) -> Array:
@@ -157,8 +163,10 @@ class Eligibility:
         return self._chosen[self._jobs.terms[job]] if self.matrix[:, self._jobs.audience[job]].any() else None
 
     def versions_for(self, job: int, kinds: list[int]) -> set[str]:
-        """Of those of these kinds that nothing else keeps from the job."""
-        return {one.code for one in self._admitted(self._jobs.terms[job]) if self._kinds[one] in kinds}
+        """Of those of these kinds that nothing else keeps from the job. None, if one of them may run it."""
+        terms = self._jobs.terms[job]
+        offered = [one for one in self._admitted(terms) if self._kinds[one] in kinds]
+        return set() if any(one.has_any(terms.versions) for one in offered) else {one.code for one in offered}
 
     def add_job(self, job: int) -> None:
         terms = self._jobs.terms[job]
@@ -215,7 +223,7 @@ class Eligibility:
 
 def _admits(terms: Terms, barred: frozenset[Subject], worker: Traits) -> bool:
     return (
-        terms.version in (None, worker.version)
+        (terms.version is None or worker.has_any([terms.version]))
         and (not terms.needs or any(one <= worker.has for one in terms.needs))
         and may_report(worker.team, terms.owner)
         and worker.name not in terms.without

@@ -76,7 +76,7 @@ def awaited(state: State, job: int, are_live: Array) -> str | None:
     if not terms.versions or terms.version:
         return None
     offered = eligibility.versions_for(job, distinct(state.workers.kind[are_live]).tolist())
-    if not offered or offered & terms.versions:
+    if not offered:
         return None
     own, others = (" or ".join(sorted(one)[:SHOWN_VERSIONS]) for one in (terms.versions, offered))
     command = shlex.join(["clippool", "allow-version", state.jobs.id[job], min(offered)])

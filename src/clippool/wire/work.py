@@ -28,6 +28,8 @@ class Mailbox(Struct, frozen=True, gc=False):
 # A function runs any rollout alone, or a shard's in turn, or a shard's together. See `wire.fleet`.
 Form = Literal["rollout", "generator", "list"]
 
+FINGERPRINT_JOINER = "+"  # between its two parts. A fingerprint of release 0.16 has only the first
+
 
 class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source.

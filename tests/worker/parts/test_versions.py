@@ -1,6 +1,9 @@
 """A worker names the version of its code, and runs that version for as long as it lives."""
 
+import hashlib
 import os
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -34,12 +37,113 @@ async def code_of(**scores):
         return rig.leader.hello.worker.code
 
 
-async def test_the_fingerprint_covers_the_modules_that_the_task_imports_and_not_its_folder(monkeypatch):
+async def test_the_fingerprint_covers_the_projects_files_wherever_its_folder_is(monkeypatch):
+    Path("first").mkdir()
+    monkeypatch.chdir("first")
+    first, other = await code_of(), await code_of(unused=5)
+    assert len({first, other, await code_of(grader=2), await code_of(late=20)}) == 4
+    assert first.partition("+")[0] == other.partition("+")[0]
+    for name in "../second/.hidden", "../second/env":
+        Path(name).mkdir(parents=True)
+        Path(name, "module.py").touch()
+    Path("../second/env/pyvenv.cfg").touch()
+    monkeypatch.chdir("../second")
+    assert await code_of() == first
+
+
+async def test_its_first_part_is_the_fingerprint_of_release_0_16():
+    code, digest = await code_of(), hashlib.blake2b(digest_size=6)
+    for name in "grader", "helpers.late", "my_eval":
+        source = Path(name.replace(".", "/") + ".py").read_bytes()
+        digest.update(f"{name} {len(source)} ".encode() + source)
+    assert code.partition("+")[0] == digest.hexdigest()
+
+
+async def test_what_git_ignores_is_no_part_of_the_version():
+    subprocess.run(["git", "init", "-q"], check=True)
+    Path(".gitignore").write_text("scratch/\nlocal.py\n")
     first = await code_of()
-    assert len({first, await code_of(grader=2), await code_of(late=20)}) == 3
-    Path("elsewhere").mkdir()
-    monkeypatch.chdir("elsewhere")
-    assert await code_of(unused=5) == first
+    Path("scratch").mkdir()
+    for name in "scratch/try.py", "local.py":
+        Path(name).touch()
+    assert await code_of() == first
+
+
+LOADS = {
+    "by name": "importlib.import_module('helpers.' + 'late').SCORE",
+    "by path": "by_path('helpers/late.py').SCORE",
+    "by runpy": "runpy.run_path('helpers/late.py')['SCORE']",
+}
+LOADING = """
+import importlib.util, pathlib, runpy, shutil, subprocess, time
+
+def by_path(path):
+    spec = importlib.util.spec_from_file_location("module", path)
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    return module
+
+@clippool.rollout
+def run(rollout):
+    {}
+    return {}
+"""
+AWAITS_A_PULL = """pathlib.Path("began").touch()
+    while not os.path.exists("pulled"):
+        time.sleep(0.01)"""
+
+
+@pytest.mark.parametrize("way", [*LOADS, "after a command"])
+@pytest.mark.parametrize("is_removed", [False, True])
+async def test_a_pull_during_a_rollout_changes_no_code_however_it_is_loaded(way, is_removed):
+    write()
+    command = "; subprocess.run(['true'])" * (way not in LOADS)
+    async with rig_of(LOADING.format(AWAITS_A_PULL + command, LOADS.get(way, LOADS["by name"]))) as rig:
+        rows = rig.add()
+        await rig.until(Path("began").exists)
+        shutil.rmtree("helpers") if is_removed else write(late=20)
+        Path("pulled").touch()
+        assert await rig.ended(rows) == ["SCORED"] and rows[0].scores == (10,)
+
+
+async def test_a_new_process_loads_the_modules_that_a_pull_has_moved():
+    write()
+    async with rig_of(TASK, concurrency=1) as rig:
+        await rig.until(lambda: rig.leader.hello)
+        shutil.rmtree("helpers")
+        os.renames("grader.py", "grader/__init__.py")
+        Path("grader/__init__.py").write_text("SCORE = 2")
+        os.remove("my_eval.py")
+        rows = rig.add(params="crash") + rig.add()
+        assert await rig.ended(rows) == ["FAILED CRASHED", "SCORED"] and rows[1].scores == (11,)
+
+
+@pytest.mark.parametrize(
+    "copy", ["shutil.copy2(answer, 'solution.py')", "subprocess.run(['cp', '-p', answer, 'solution.py'])"]
+)
+async def test_an_answer_that_is_copied_over_a_leftover_is_graded_though_its_time_is_old(copy):
+    Path("solution.py").write_text("ANSWER = 99")
+    for shard in range(2):
+        Path(f"{shard}.txt").write_text(f"ANSWER = {shard}")
+        os.utime(f"{shard}.txt", (1, 1))
+    lines = f"answer = f'{{rollout.shard}}.txt'; {copy}; sys.modules.pop('solution', 0); import solution"
+    async with rig_of(LOADING.format(lines, "solution.ANSWER"), concurrency=1) as rig:
+        await rig.ended(rows := rig.add(2))
+        assert [row.scores for row in rows] == [(0,), (1,)]
+
+
+async def test_what_rollouts_have_written_does_not_change_the_next_workers_version():
+    lines = """os.makedirs(folder := f"runs/{rollout.shard}")
+    subprocess.run(["sh", "-c", "touch a.p$0", "y"], cwd=folder)
+    subprocess.run(f"touch try{rollout.shard}.py", shell=True)
+    pathlib.Path("solution.py").write_text(f"ANSWER = {rollout.shard}")
+    import solution"""
+    codes = []
+    for _ in range(2):
+        async with rig_of(LOADING.format(lines, 1), concurrency=1) as rig:
+            await rig.until(lambda rig=rig: rig.leader.hello)
+            codes.append(rig.leader.hello.worker.code)
+            await rig.ended(rig.add(2))
+    assert len(list(Path().rglob("*.py"))) == 6 and codes[0] == codes[1]
 
 
 async def test_neither_a_late_import_nor_a_new_process_loads_changed_code():
