@@ -146,3 +146,13 @@ def test_the_call_that_passes_a_limit_is_spent(form):
     stages.note_spent = lambda amounts: spent.append(amounts["tokens"]) or True
     outcome_of(form, partial(task_with, act, samples=1, token_limit=250), None, stages)
     assert spent == [100] * 3
+
+
+def test_a_sample_that_inspect_retries_has_its_stamp():
+    async def act(state):
+        stamps.append(state.metadata.get("clippool"))
+        assert len(stamps) > 1
+
+    stamps = []
+    outcome_of("ShardFunction", partial(task_with, act, samples=1), None, retry_on_error=1)
+    assert stamps == [{"job": "job", "shard": 0, "attempt": 0}] * 2

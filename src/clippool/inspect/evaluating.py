@@ -43,7 +43,7 @@ class _Gate:
         self._admit, self._on_end, self._own, self._stages = admit, on_end, own, stages
         self.note_spent = on_spent
         self._at_work: set[Run] = set()  # in their solvers or scorers
-        self._running: dict[Run, ActiveSample] = {}
+        self._running: dict[Run, tuple[ActiveSample | None, Stamp]] = {}
         self.error: Exception | None = None  # Inspect would only log a hook's
 
     async def admit(self) -> Stamp | None:
@@ -52,13 +52,17 @@ class _Gate:
         run = str(active.sample.id), active.epoch
         try:
             if not self.error and (stamp := await self._admit(run, active)):
-                self._running[run] = active
+                self._running[run] = active, stamp
                 return stamp
         except Exception as error:
             self.error = self.error or error
         return None
 
     def note_start(self, run: Run) -> None:
+        """Of each try. Inspect's retry has a new state, and tells of no other start."""
+        if run in self._running and (state := sample_state()):
+            self._running[run] = sample_active(), (stamp := self._running[run][1])
+            state.metadata[STAMP] = stamp
         self._at_work.add(run)
         self._stages.note_start()
         self._stages.adopt()
@@ -71,8 +75,8 @@ class _Gate:
 
     def end(self, sample: EvalSample) -> None:
         try:
-            if active := self._running.pop(run := (str(sample.id), sample.epoch), None):
-                self._on_end(run, Epoch.of(sample, active, self._stages))
+            if (run := (str(sample.id), sample.epoch)) in self._running:
+                self._on_end(run, Epoch.of(sample, self._running.pop(run)[0], self._stages))
             elif sample.scores:
                 raise RuntimeError(f"Inspect scored epoch {run[1]} of sample {run[0]} with no recorded start")
         except Exception as error:

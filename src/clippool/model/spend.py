@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Any, SupportsFloat
 
 from clippool.model.spending import Amounts, checked
-from clippool.model.stages import STAGES
+from clippool.model.stages import STAGES, UNHEARD, Stages
 
 ADDRESS = "CLIPPOOL_SPEND"  # in the environment: where a task's process hears of what others spend for it
 SEND_S = 10.0
@@ -26,7 +26,7 @@ def spend(**amounts: SupportsFloat | None) -> None:
     if not (given := checked(amounts)):
         return
     if not ((stages := STAGES.get()) and stages.note_spent(given)) and (address := os.environ.get(ADDRESS)):
-        _send(address, stages.id if stages else 0, given)
+        _send(address, stages or UNHEARD, given)
 
 
 def paid_by(job_token: int, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:
@@ -48,7 +48,7 @@ def socket_address(address: str) -> str:
     return "\0" + address[1:] if address.startswith("@") else address
 
 
-def _send(address: str, draw: int, amounts: Amounts) -> None:
+def _send(address: str, stages: Stages, amounts: Amounts) -> None:
     """A process may outlive its worker, and then has nobody to tell."""
     with (
         socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender,
@@ -57,4 +57,6 @@ def _send(address: str, draw: int, amounts: Amounts) -> None:
         secret, _, place = address.partition(":")
         sender.settimeout(SEND_S)
         sender.connect(socket_address(place))
-        sender.send(json.dumps([secret, payer(), os.getpgrp(), draw, amounts]).encode())
+        sender.send(
+            json.dumps([secret, payer(), os.getpgrp(), stages.id, stages.job_token, amounts]).encode()
+        )

@@ -10,7 +10,7 @@ class Stages:
 
     on_error: Mapping[str, float] | None = None  # the job's `score_on_error`, by metric
     on_timeout: Mapping[str, float] | None = None
-    id = 0  # of its draw, within its worker
+    id = job_token = 0  # of its draw, within its worker
 
     def adopt(self) -> None:
         """What runs in this context from now on is this rollout's, with its output, commands and costs."""

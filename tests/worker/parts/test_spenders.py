@@ -53,3 +53,18 @@ async def test_a_call_that_outlives_its_rollout_spends_for_no_other_job(pool):
         await rig.ended(rig.add(params=f"{pool}.submit(pay_late)"))
         await rig.ended(rig.add(params="open('go', 'w'); await until('paid')"))
         assert rig.leader.spent == {1: {"late": 1}}
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "kept.append(multiprocessing.Process(target=pay_late)); kept[0].start()",
+        "kept.append(asyncio.create_task(until('go'))); kept[0].add_done_callback(lambda _: pay_late())",
+    ],
+    ids=["fork", "task"],
+)
+async def test_what_a_rollout_has_left_running_spends_for_no_other_job(start):
+    async with rig_of(ANY + POOLS) as rig:
+        await rig.ended(rig.add(params=start))
+        await rig.ended(rig.add(params="open('go', 'w'); await until('paid')"))
+        assert 2 not in rig.leader.spent

@@ -11,19 +11,26 @@ import contextlib
 import gc
 import multiprocessing.process
 import os
+import re
 import signal
 import subprocess
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from functools import wraps
 from typing import Any
+from weakref import WeakValueDictionary
 
 from clippool.worker.child.run import Run, current_run
 from clippool.worker.killing import descendants_of, kill_all
 
-_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGKILL
-_SIGNALLED = {code for number in _SIGNALS for code in (-number, 128 + number)}  # the second is a shell's
+# No fault or limit of a program's own raises these. The second code of each is a shell's.
+_SIGNALS = [getattr(signal, f"SIG{name}") for name in ("HUP", "INT", "QUIT", "KILL", "TERM", "USR1", "USR2")]
+_SIGNALLED = {code: number for number in _SIGNALS for code in (-number, 128 + number)}
+_TIMEOUT = re.compile(
+    r"(?:\S*/)?timeout +(?:(?:-[sk]|--signal|--kill-after) +\S+ +|-\S+ +)*(\d*\.?\d+)([smh]?) "
+)
 _LAST_PLAIN_ARGUMENT = 8  # `Popen` takes those that choose a group after it
 
 
@@ -31,13 +38,26 @@ class Command:
     def __init__(self, popen: "subprocess.Popen[Any]") -> None:
         self.pid = popen.pid
         self.popen = popen
-        self.is_signalled = False  # by its own rollout
+        self.signals = set[int]()  # that its own rollout has sent it
+        self.started_at = time.monotonic()
         self.wrapper: asyncio.subprocess.Process | None = None  # what the team holds, under asyncio
         self.process: multiprocessing.process.BaseProcess | None = None  # or under `multiprocessing`
 
     @property
     def has_exited(self) -> bool:
         return self.popen.returncode is not None
+
+    @property
+    def is_doubtful(self) -> bool:
+        """A rollout also orders a kill by running a command under `timeout`, which then kills itself too."""
+        if not (number := _SIGNALLED.get(self.popen.returncode)) or number in self.signals:
+            return False
+        words = getattr(self.popen, "args", ())
+        line = " ".join(map(str, words)) if isinstance(words, list | tuple) else str(words)
+        if number != signal.SIGKILL or not (limit := _TIMEOUT.match(line)):
+            return True
+        limit_s = float(limit[1]) * {"m": 60, "h": 3600}.get(limit[2], 1)
+        return not 0 < limit_s <= time.monotonic() - self.started_at
 
     def is_held(self) -> bool:
         """Beside our reference and the argument, and that of `multiprocessing`'s own list."""
@@ -63,6 +83,9 @@ class Command:
         return False
 
 
+_commands = WeakValueDictionary[int, Command]()  # by pid
+
+
 def watch_commands() -> None:
     """Call it once."""
     make_popen, make_wrapper = subprocess.Popen.__init__, asyncio.subprocess.Process.__init__
@@ -76,8 +99,9 @@ def watch_commands() -> None:
             map(options.get, ("start_new_session", "preexec_fn"))
         ):  # a group's leader could not call `setsid`
             options["process_group"] = options.get("process_group") or 0
+        started_at = time.monotonic()
         make_popen(popen, *arguments, **options)
-        _adopt(run, Command(popen))
+        _adopt(run, Command(popen)).started_at = started_at
 
     @wraps(start)
     def noted_start(process: Any) -> None:
@@ -104,12 +128,14 @@ def watch_commands() -> None:
     multiprocessing.process.BaseProcess.start = noted_start  # type: ignore[method-assign, assignment]
     os.system = system_in_group
     os.kill, os.killpg = _noting_signals(os.kill), _noting_signals(os.killpg)
+    for function in os.system, os.kill, os.killpg:
+        function.__module__ = "os"  # where `pickle` finds it, as for a pool
 
 
 def _adopt(run: Run, command: Command) -> Command:
     with run.journal.lock:
-        earlier = run.offspring or []
-        run.is_doubtful = is_doubtful(run)
+        earlier, _commands[command.pid] = run.offspring or [], command
+        is_doubtful(run)  # before its commands that have exited are forgotten
         run.offspring = [*(one for one in earlier if not one.has_exited or one.signal_group(0)), command]
     return command
 
@@ -117,23 +143,22 @@ def _adopt(run: Run, command: Command) -> Command:
 def _noting_signals(kill: Callable[[int, int], None]) -> Callable[[int, int], None]:
     @wraps(kill)
     def noted(pid: int, number: int, /) -> None:
-        if number and (run := current_run()) and run.offspring:
-            targets = {abs(pid)}
+        if number:  # a thread with no rollout, such as a timer's, acts for the command's own
+            run, targets = current_run(), {abs(pid)}
             with contextlib.suppress(OSError):
                 targets.add(os.getpgid(pid))
-            for command in run.offspring:
-                command.is_signalled |= command.pid in targets
+            for command in filter(None, map(_commands.get, targets)):
+                if not run or command in (run.offspring or ()):
+                    command.signals.add(number)
         kill(pid, number)
 
     return noted
 
 
 def is_doubtful(run: Run) -> bool:
-    """Whether one of its commands was ended by another's signal, which may be on its way to the worker."""
-    commands = run.offspring or ()
-    return run.is_doubtful or any(
-        one.popen.returncode in _SIGNALLED and not one.is_signalled for one in commands
-    )
+    """Whether a signal that it did not send ended one of its commands. It may be on its way to the worker."""
+    run.is_doubtful = run.is_doubtful or any(one.is_doubtful for one in run.offspring or ())
+    return run.is_doubtful
 
 
 def has_lost_a_command(run: Run) -> bool:

@@ -115,6 +115,7 @@ class Run(Stages):
     def __init__(self, grant: Grant, job: Job, journal: Journal, context: Context) -> None:
         """A batch of grants is prepared together, while this code is in the processor's cache."""
         self.id, self.grant, self.job, self.journal = grant.id, grant, job, journal
+        self.job_token = grant.job
         self.on_error, self.on_timeout = job.brief.on_error, job.brief.on_timeout
         self.context = context.copy()
         if not job.is_harness:

@@ -16,11 +16,11 @@ from clippool.model.spending import Reading
 from clippool.worker.child.run import Run
 from clippool.worker.messages import Spent
 
-_decode = msgspec.json.Decoder(tuple[str, int, int, int, Reading]).decode
+_decode = msgspec.json.Decoder(tuple[str, int, int, int, int, Reading]).decode
 
 
 class Till:
-    """Make only one. Each message has its job if that is known, and its sender's process group and draw."""
+    """Make only one. Each message has its job if that is known, and says where its sender was started."""
 
     def __init__(self) -> None:
         self.loading = 0  # the job for which the process is loading
@@ -40,14 +40,16 @@ class Till:
         with suppress(OSError):
             while data := self.socket.recv(4096):
                 with suppress(msgspec.DecodeError):
-                    secret, job, group, draw, amounts = _decode(data)
+                    secret, job, group, draw, origin, amounts = _decode(data)
                     if secrets.compare_digest(secret.encode(), self._secret.encode()):
-                        self._charge(job or self._job_of(runs, group, draw), amounts, runs)
+                        self._charge(job or self._job_of(runs, group, draw, origin), amounts, runs)
 
-    def _job_of(self, runs: Collection[Run], group: int, draw: int) -> int:
-        """That of the running draw that started the sender, or else the only one that is at work, or 0."""
+    def _job_of(self, runs: Collection[Run], group: int, draw: int, origin: int) -> int:
+        """That of the running draw that started the sender, or else the only one that it can be, or 0."""
         own = (run for run in runs if run.id == draw or any(one.pid == group for one in run.offspring or ()))
-        jobs = {run.grant.job for run in own} or {self.loading, *(run.grant.job for run in runs)} - {0}
+        jobs = {run.grant.job for run in own} or {origin, self.loading, *(run.grant.job for run in runs)} - {
+            0
+        }
         return jobs.pop() if len(jobs) == 1 else 0
 
     def _charge(self, job: int, amounts: Reading, runs: Collection[Run]) -> None:

@@ -55,7 +55,8 @@ def verdict_on(
         error.__traceback__ = error.__traceback__.tb_next
     stack = "".join(traceback.format_exception(error))
     print_for(run, stack)
-    trace = trace_of(describe(real[0]), stack, run.output.decode(errors="ignore"))
+    doubt = "in doubt, since a signal from an unknown sender ended a command: " * has_lost_a_command(run)
+    trace = trace_of(doubt + describe(real[0]), stack, run.output.decode(errors="ignore"))
     # A harness or a library may raise every error again, from one line.
     signature = _signature_of(next((one for one in _causes(real[0]) if not one.__cause__), real[0]))
     for cause in causes:
