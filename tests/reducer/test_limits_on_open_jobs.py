@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from clippool.model.cluster import Tuning
-from clippool.model.errors import Overloaded
-from clippool.model.spec import Spec
+from clippool.model.errors import Invalid, Overloaded
+from clippool.model.spec import Metric, Spec
 from clippool.model.submission import Submission
 from tests.reducer.staging import run
 
@@ -42,6 +42,25 @@ def test_a_burst_does_not_pass_a_limit_and_leaves_no_room_taken(tuning):
         assert 15 <= accepted <= 25
         await asyncio.sleep(1)
         assert await fill(world, "later") == max(20 - accepted, 0)
+
+    run(scenario)
+
+
+def test_groups_count_toward_the_limit_on_shards():
+    async def scenario(world):
+        limit(world, max_open_shards_per_reducer=10_000)
+        groups = {f"g{at}": [[at, at]] for at in range(100)}
+        assert await fill(world, "j", Spec(shards=100, deadline_s=600, task="t:f", groups=groups)) <= 6
+
+    run(scenario)
+
+
+def test_a_job_that_can_never_fit_is_invalid_and_not_overloaded():
+    async def scenario(world):
+        metrics = {f"m{at}": Metric() for at in range(16)}
+        spec = Spec(shards=500_000, deadline_s=600, task="t:f", rollouts_per_shard=4, metrics=metrics)
+        answer = await world.call(lambda reducer: reducer.jobs.submit("j", Submission.of(spec), None), "n1/0")
+        assert isinstance(answer, Invalid) and "22,500,000 open shards" in str(answer)
 
     run(scenario)
 

@@ -36,6 +36,7 @@ from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal, check_rollout_rules
 from clippool.model.takeover import adds_rollouts, spec_taking_over
 from clippool.protocol.admission.door import Door
+from clippool.protocol.admission.pacing import check_fits
 from clippool.protocol.consensus.inheriting import as_proved
 from clippool.protocol.consensus.state import State
 from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over
@@ -382,6 +383,7 @@ class Jobs:
                 spec = carried
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, max(self._maps.current.known_format, OLDEST_PEER_FORMAT)))
+        check_fits(stored, self._tuning)
         count, now_ms = int(taken.shards), self._clock.wall_ns() // 10**6
         entry = Entry(
             job_id,

@@ -11,6 +11,7 @@ from statistics import median
 from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
+from clippool.model.errors import Invalid
 from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.admission.capacity import AVERAGE_S, Capacity, Usage
 from clippool.protocol.consensus.state import State
@@ -57,6 +58,15 @@ def _leeway(by_owner: Mapping[str | None, float], owner: str | None) -> float:
     """The less an owner has of what a limit counts, the further it may go past that limit."""
     total = sum(by_owner.values())
     return 1 - by_owner.get(owner, 0) / total if total else 0
+
+
+def check_fits(stored: StoredSpec, tuning: Tuning) -> None:
+    """Waiting cannot help a job that even an empty reducer would refuse."""
+    if (cells := cells_of(stored)) > (most := tuning.max_open_shards_per_reducer):
+        raise Invalid(
+            f"the job counts as {cells:,} open shards, with its rollouts, metrics and groups, and "
+            f"max_open_shards_per_reducer is {most:,}: split the job, or give it fewer metrics"
+        )
 
 
 class Admission:

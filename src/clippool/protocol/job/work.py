@@ -7,6 +7,7 @@ LARGE_CELLS = 100_000
 ALWAYS_FITS_CELLS = 1_000_000  # in the memory that is set aside for a reducer, whatever its limit on shards
 OPENING_WORK, CLOSING_WORK = 200, 600  # of any job
 VALUES_PER_REPORT = 4  # pooling and packing so many values is as much work as saving one report
+GROUP_CELLS = 16  # for the histograms that a task's leader keeps of each group
 FREE_SPEC_BYTES, SPEC_BYTES_PER_CELL = 1024, 16  # a spec is held both packed and decoded
 CELL_BYTES = 64
 PROVENANCE_OBJECT_BYTES = 350  # of one that is a row's own, besides its `extra_bytes`
@@ -19,7 +20,10 @@ def cells_of(stored: StoredSpec) -> int:
     counted as it comes, by `cells_in_use`.
     """
     spec, spec_cells = stored.spec, max(len(stored.packed) - FREE_SPEC_BYTES, 0) // SPEC_BYTES_PER_CELL
-    return cells_in_use(spec, spec.shards + (Layout.of(spec).rollouts if spec.task else 0)) + spec_cells
+    if not spec.task:
+        return cells_in_use(spec, spec.shards) + spec_cells
+    group_cells = len(spec.groups or ()) * (GROUP_CELLS + len(spec.metrics or ()))
+    return cells_in_use(spec, spec.shards + Layout.of(spec).rollouts) + group_cells + spec_cells
 
 
 def cells_in_use(spec: Spec, cells: int, rows: int = 0, extra_bytes: int = 0) -> int:
