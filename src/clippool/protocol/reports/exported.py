@@ -14,7 +14,6 @@ from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.protocol.reports.draws.sent import has_sent, have_flag, listed_losses
 from clippool.protocol.reports.listing import Listing, listing_of
 from clippool.protocol.reports.reruns import Failed
-from clippool.protocol.reports.scans import fields_at
 from clippool.protocol.reports.sent_losses import are_plain
 from clippool.protocol.reports.summed import without_absent
 from clippool.protocol.reports.values import CONFLICTING, Reports
@@ -47,13 +46,13 @@ def _declared(spec: Spec) -> list[int]:
 
 
 def _of_draws(spec: Spec, draws: Draws, end: int) -> RolloutColumns:
-    (counted, lost), runners = drawn_of(held := draws.array, STILL_RUNNING), list(draws.runners.values())
+    counted, lost = drawn_of(held := draws.array, STILL_RUNNING)
     own, rows = held.take(counted), np.zeros(len(counted), counted_layout(draws.metrics))
     rows["scores"] = draws.score_matrix.take(counted, axis=0).take(_declared(spec), axis=1) + 0.0
     rows["number"], rows["seconds"], rows["generation"] = own["rollout"], own["seconds"], own["generation"]
     rows["attempt"], rows["uri"] = np.minimum(own["draw"], limits.MAX_ATTEMPT), own["uri_bytes"]
-    keys = np.fromiter(draws.runners, np.uint64, len(runners))
-    numbers = fields_at(held, np.arange(len(held)), keys).runner
+    keys, numbers = np.unique(held["runner"], return_inverse=True)  # a closed job's page has all its runners
+    runners = list(map(draws.runners.__getitem__, keys.tolist()))
     rows["sender"], sizes = numbers.take(counted), text_sizes(held)
     uris = gather_text(draws.text, (sizes.cumsum() - sizes).take(counted), own["uri_bytes"])
 

@@ -39,7 +39,7 @@ class Sieve(NamedTuple):
         return max(self.outdated.get(source_key(name), 0) for name in runner.workers)
 
     def _has_ended(self, runner: Runner) -> bool:
-        return bool(why_ended(runner.token.partition("/")[2], runner.name, dict(self.ending)))
+        return bool(why_ended(runner.token.partition("/")[2], runner.name, self.ending))
 
     def judge(self, draws: Draws) -> tuple[Flags, Flags]:
         """Whether each row must go, and whether it must be marked as outdated."""
@@ -47,11 +47,15 @@ class Sieve(NamedTuple):
         sent, is_scored = are_sent(rows), rows["stage"] == int(Stage.SCORED)
         cells = rows["rollout"] + np.where(is_scored, layout.shards, layout.losses_from).astype(np.uint32)
         are_void, are_outdated = rows["generation"] < self.floors(cells), np.zeros(len(rows), bool)
-        for key in distinct(rows["runner"]).tolist() if self.outdated else ():
-            if generation := self._redone_in(runner := draws.runners[key]):
-                are_own = (rows["runner"] == key) & is_scored
-                are_outdated |= are_own & (rows["generation"] < generation)
-                are_void |= are_own & self._has_ended(runner)
+        if self.outdated:
+            keys, whose = np.unique(rows["runner"], return_inverse=True)
+            runners = list(map(draws.runners.__getitem__, keys.tolist()))
+            redone_in = list(map(self._redone_in, runners))
+            have_ended = [
+                bool(at) and self._has_ended(one) for at, one in zip(redone_in, runners, strict=True)
+            ]
+            are_outdated = is_scored & (rows["generation"] < np.array(redone_in, np.int64)[whose])
+            are_void |= is_scored & np.array(have_ended, bool)[whose]
         return are_void & sent, are_outdated & sent & ~have_flag(rows, Sent.OUTDATED)
 
     def _without_ages(self, draws: Draws) -> Draws:
