@@ -9,6 +9,7 @@ import pytest
 from clippool.dispatch import relayed
 from clippool.dispatch.lending import Keepers
 from clippool.dispatch.loans import GATHER_S, Demand, Keeper
+from clippool.model.errors import Unavailable
 from clippool.model.named_limits import Limit
 from clippool.reducer import contained
 
@@ -30,3 +31,17 @@ def test_a_limit_lends_again_once_its_keepers_error_has_passed(monkeypatch, meth
         patch.setattr(Keeper, method, Mock(side_effect=ZeroDivisionError))
         assert allowed_at(1) is None and contained.count == before + 1
     assert [allowed_at(1 + part * GATHER_S) for part in (0.25, 0.5, 0.75, 1)] == [0, 0, 0, 3]
+
+
+def test_a_limit_that_was_long_unused_keeps_its_last_size_while_the_ledger_is_down():
+    def allowed_at(now):
+        port.now.return_value = now
+        keepers.hear("leader", Demand("x", "t:f", 1, now, 0, 0, 0, 5))
+        return relayed.decode(port.send.call_args.args[1]).allowed
+
+    port = Mock(limits=AsyncMock(return_value={"x": Limit("x", 3)}), spawn=asyncio.run)
+    port.places = Mock(moved_at=-100, keeper_of=lambda _: port.name)
+    keepers = Keepers(port, Random(0))
+    assert allowed_at(0) == 3
+    port.limits.side_effect = Unavailable("no quorum")
+    assert allowed_at(60) == 3

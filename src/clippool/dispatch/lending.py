@@ -7,6 +7,7 @@ from random import Random
 from clippool.dispatch import relayed
 from clippool.dispatch.loans import GATHER_S, LOAN_S, UNLIMITED, Allowance, Demand, Keeper, Loan
 from clippool.dispatch.port import SchedulingPort
+from clippool.model.errors import Unavailable
 from clippool.model.named_limits import Limit
 from clippool.reducer import contained
 from clippool.scheduler.limits import Use
@@ -69,6 +70,7 @@ class Keepers:
         self._port, self._random = port, random
         self._keepers: dict[str, Keeper] = {}
         self._sizes: dict[str, Limit | None] | None = None
+        self._last_sizes: dict[str, Limit | None] | None = None
         self._read_at = self._failed_at = -math.inf
 
     def hear(self, sender: str, demand: Demand) -> None:
@@ -104,6 +106,8 @@ class Keepers:
 
     async def _read(self) -> None:
         try:
-            self._sizes = await self._port.limits(is_fresh=self._sizes is None)
+            self._sizes = self._last_sizes = await self._port.limits(is_fresh=self._sizes is None)
+        except Unavailable:  # jobs go on without the ledger
+            self._sizes = self._last_sizes or await self._port.limits(is_fresh=False)
         finally:
             self._read_at = self._port.now() + READ_EVERY_S
