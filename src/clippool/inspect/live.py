@@ -5,6 +5,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, overload
 
 from inspect_ai import Task
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 # Inspect runs every sample's first epoch before any second one. Where nothing can be saved before a sample's
 # last epoch, a run is split into evaluations, each long enough to keep Inspect's connections mostly busy.
 MIN_BATCH_EPOCHS, BATCH_WAVES = 200, 10
+STARTS_AT_ONCE = 32
 
 
 def batch_shards(plan: Plan, takes_singles: bool, options: dict[str, Any]) -> int:
@@ -42,7 +44,11 @@ def batch_shards(plan: Plan, takes_singles: bool, options: dict[str, Any]) -> in
 
 
 class _Evaluation:
-    """One call of `inspect_ai.eval`, for the rollouts that a batch of shards lacks."""
+    """One call of `inspect_ai.eval`, for the rollouts that a batch of shards lacks.
+
+    Whatever waits for the cluster has threads of its own. Samples need the event loop and its default pool,
+    and would run into their time limits in an outage.
+    """
 
     def __init__(self, plan: Plan, saver: Saver, batch: Batch) -> None:
         self._plan, self._saver = plan, saver
@@ -54,6 +60,8 @@ class _Evaluation:
         self._faulty: dict[Place, tuple[Outcome, dict[int, Epoch]]] = {}
         self._starts = Counter[Run]()  # Inspect may retry a sample, or the whole task
         self.error: ClippoolError | None = None  # raised once the rest is saved
+        self._starting, self._saving = ThreadPoolExecutor(STARTS_AT_ONCE), ThreadPoolExecutor(1)
+        self._saves: list[Future[None]] = []
 
     @property
     def cut_short(self) -> set[int]:
@@ -61,12 +69,17 @@ class _Evaluation:
 
     def run(self, task: Task, options: dict[str, Any]) -> bool:
         """False if the evaluation was aborted."""
-        if not self._open:
-            return True
+        with self._starting, self._saving:
+            is_whole = not self._open or self._evaluate(task, options)
+        for save in self._saves:
+            save.result()
+        return is_whole
+
+    def _evaluate(self, task: Task, options: dict[str, Any]) -> bool:
         job, task = self._saver.job, self._plan.with_only(task, dict.fromkeys(id for id, _ in self._places))
         stamp = {"job": job.id, "from_job": job.spec.from_job}
         ended = evaluate(task, options, stamp, self._admit, self._add, on_spent=self._saver.tab.add)
-        self._saver.tab.tell()
+        self._saves.append(self._saving.submit(self._saver.tab.tell))
         is_whole = ended.status == "success"
         for place in self._open.keys() - self._unwanted if is_whole else ():
             if any(
@@ -108,7 +121,7 @@ class _Evaluation:
     async def _start(self, place: Place, lost: tuple[LostDraw, ...]) -> bool:
         while True:
             try:
-                return await asyncio.to_thread(self._saver.start, place, lost)
+                return await asyncio.wrap_future(self._starting.submit(self._saver.start, place, lost))
             except (Unavailable, Overloaded) as error:
                 log.warning("no rollout starts until the cluster answers: %s", error)
                 await asyncio.sleep(1)
@@ -136,16 +149,22 @@ class _Evaluation:
             self._faulty[place] = outcome, ended
             self._fail(place[0], first_error(epochs) or "a rollout has no score")
             return
-        if not self._open:  # the job may close on this rollout
+        self._saves.append(self._saving.submit(self._save, place, outcome, is_last=not self._open))
+
+    def _save(self, place: Place, outcome: Outcome, *, is_last: bool) -> None:
+        if is_last:  # the job may close on this rollout
             self._saver.tab.tell()
         try:
             self._saver.save(place, outcome)
         except Invalid as error:
             self.error = error
-            self._fail(place[0], str(error))
+            self._tell_failure(place[0], str(error))
 
     def _fail(self, shard: int, error: str) -> None:
         """Each shard gets a report or a failure, so that the job waits for none."""
+        self._saves.append(self._saving.submit(self._tell_failure, shard, error))
+
+    def _tell_failure(self, shard: int, error: str) -> None:
         if shard not in self._failed:
             self._failed.add(shard)
             self._saver.fail(shard, error)

@@ -77,6 +77,9 @@ def _deny_omitted(state: State, rows: Array, now: float) -> None:
     for stale in distinct(worker[is_later]).tolist():
         state.hang_up(stale)
     rows = rows[~is_later & workers.has_told_all[worker]]
+    # A worker that offers no slot, as through its peers, would be granted its run's next rollout for ever.
+    run = draws.run[rows][workers.slots[draws.worker[rows]] == 0]
+    state.runs.is_broken[run.compress(run)] = True
     has_begun = draws.age[rows] > 0
     ending.deny(state, rows[~has_begun], now)
     ending.lose(state, rows[has_begun], Cause.UNACCOUNTED, now)

@@ -340,6 +340,8 @@ class Spool:
             log.error(
                 "cannot keep refused reports in %s, so the spool is no longer trimmed: %s", self.folder, error
             )
+            if not self._keeps_all:
+                self.left.append(f"{self.folder} has refused reports that cannot be set aside: {error}")
             self._keeps_all = True
 
     def keep_failure(self, one: failed.Failed) -> Path | None:
