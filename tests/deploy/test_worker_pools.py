@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from tests.deploy.test_chart import HELM, helm, render
+from tests.deploy.test_chart import CHART, HELM, helm, render
 from tests.fleet.test_on_cluster import SLOTS, Fleet
 from tests.worker.crew import REPOSITORY, wait_for
 
@@ -106,3 +106,10 @@ def test_a_pods_command_finishes_its_rollouts_after_a_sigterm(cluster, tmp_path)
     finally:
         fleet.kill(name)
         fleet.client.close()
+
+
+def test_a_pools_version_may_be_a_date():
+    values = "{image: {repository: r}, workers: {p: {image: i, task: 'm:f', version: 20270110}}}"
+    command = [HELM, "template", "evals", CHART, "--kube-version=1.31.0", "--values=-"]
+    made = subprocess.run(command, input=values, text=True, capture_output=True, check=False)
+    assert "--task-version=20270110" in made.stdout

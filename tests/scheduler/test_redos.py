@@ -5,13 +5,16 @@ from random import Random
 import pytest
 
 from clippool.model.censoring import has_age
-from clippool.model.draws import Stage
+from clippool.model.draws import Runner, Stage
 from clippool.model.fleet import Verdict
+from clippool.model.note import Note
+from clippool.protocol.job.drawn_notes import with_draws
 from clippool.protocol.job.spent import count_unmetered
 from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.drawn_cells import lost_lists
 from clippool.protocol.reports.draws.voiding import after_redos, void_rows
 from clippool.protocol.reports.values import RedoDecision
+from tests.protocol.drawn import table
 from tests.scheduler.agents import FORMS, Agents
 from tests.scheduler.test_ages import run_to
 
@@ -229,3 +232,12 @@ def test_only_the_draws_that_a_redo_cuts_off_are_unmetered(way):
     run_to(fleet, 1000)
     once = after_redos(fleet.job.draws(), fleet.redos, 1)
     assert count_unmetered(once) == count_unmetered(after_redos(once, fleet.redos, 1)) == 2
+
+
+def test_the_draws_that_a_redone_worker_was_running_count_as_run():
+    rows = [(Stage.SCORED, 5, 1), (Stage.GRANTED, 5, None), (Stage.GRANTED, 0, None)]
+    draws = table(
+        [(at, stage, Runner("w"), age_s, score, {}) for at, (stage, age_s, score) in enumerate(rows)]
+    ).draws
+    draws = after_redos(draws, [RedoDecision("redo", [], without=["w"])], 1)
+    assert with_draws(Note(), draws, [], []).rollouts_run == {0: 2}

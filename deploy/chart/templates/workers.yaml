@@ -46,7 +46,7 @@ spec:
             - --processes={{ int $pool.processes }}
             - --concurrency={{ int $pool.concurrency }}
             {{- with $pool.version }}
-            - {{ print "--task-version=" . | quote }}
+            - {{ print "--task-version=" (include "clippool.text" .) | quote }}
             {{- end }}
             {{- range $pool.has }}
             - {{ print "--has=" . | quote }}
@@ -87,7 +87,7 @@ spec:
 {{- $has := list }}
 {{- range $pool.has }}{{ $has = append $has (regexQuoteMeta (toString .)) }}{{ end }}
 {{- $need := ternary "" (printf "(%[1]s)(,(%[1]s))*" (join "|" $has)) (empty $has) }}
-{{- $version := regexQuoteMeta (toString $pool.version) }}
+{{- $version := regexQuoteMeta (include "clippool.text" $pool.version) }}
 {{- $wanted := printf "clippool_fleet_slots{%s,task=%q,version=~%q,need=~%q,state=\"wanted\"}" .series $task (print "|" $version) $need }}
 ---
 apiVersion: keda.sh/v1alpha1

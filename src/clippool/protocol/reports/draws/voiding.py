@@ -79,7 +79,7 @@ def are_cut_off(rows: DrawRows) -> Flags:
 def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> Draws:
     """The draws as a reader that knows nothing of the redos must see them.
 
-    A void draw becomes DENIED, with the cause RETRIED if it had run to an end, and `cut_short` if it was
+    A void draw becomes DENIED, with the cause RETRIED if it was heard to start, and `cut_short` if it was
     cut off. But a lost one stays where `Redos.outlasting` would keep it, with the age that this leaves it.
     A shard may have been named for being slow, so its open draws are lost too, and unknown, unless the
     redo spared no report.
@@ -104,7 +104,8 @@ def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> 
     have_ages = stay & (seconds > _MIN_AGE_S) & (are_censored | void["cut_short"])
     seconds[have_ages] = _MIN_AGE_S * (are_censored & ~are_named)[have_ages]
     void["cut_short"][~stay] = are_cut_off(void)[~stay]
-    void["cause"][~stay & (void["stage"] >= Stage.LOST)] = Cause.RETRIED
+    have_run = (void["stage"] >= Stage.LOST) | (void["stage"] == Stage.GRANTED) & (seconds != 0)
+    void["cause"][~stay & have_run] = Cause.RETRIED
     seconds[~stay], void["stage"][~stay] = 0, Stage.DENIED
     (rows := rows.copy())[places] = void
     return replace(draws, rows=rows.tobytes())
