@@ -1,6 +1,6 @@
 # A fork spends another team's budget
 
-An independent test of the operator's tools, run by a model, found this on 0.16.0. It is not fixed, and [a test](../tests/known_issues/test_late_spending.py) is expected to fail.
+An independent test of the operator's tools, run by a model, found this on 0.16.0. Its script is `ops-fork-spends-other-teams-budget`.
 
 ## How it showed
 
@@ -9,3 +9,9 @@ A rollout kept a forked process, which called `spend` after its job had ended. T
 ## The cause
 
 `_spender` charges the only running job, though the message names another.
+
+## The fix
+
+An amount from a task or fork that has outlived its rollout counts only if no other job runs. Otherwise the worker warns, and leaves it out.
+A grader that job A left behind looks just like a server that A's first rollout started, and that now works for B. So such a server's amounts are left out too, unless it is a command or a pool.
+The test is in `tests/worker/parts/test_spenders.py`.

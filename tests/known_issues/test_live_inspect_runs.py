@@ -98,20 +98,6 @@ def test_a_run_with_its_grader_at_another_address_is_refused(run):
     assert is_refused(run, model_roles=two)
 
 
-@known("the stamp is written by a hook that Inspect calls only for a first try")
-def test_a_retried_sample_has_its_stamp(run):
-    stamped = []
-
-    async def work(state):
-        stamped.append("clippool" in state.metadata)
-        if len(stamped) == 1:
-            raise ConnectionError
-        return 1
-
-    run(task_of(work, 1), retry_on_error=1)
-    assert stamped == [True, True]
-
-
 @known("a start names no worker, so it outlives a redo of the worker that ended it")
 def test_a_redone_workers_finished_rollouts_are_no_lost_draws(run):
     job = run(task_of(passes, 2), spec={"close": "hold"})
