@@ -1,0 +1,14 @@
+# A restarted node forgets later labels for a moment
+
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+
+## How it showed
+
+In a record of five nodes, one that had just rebooted listed no job by a label that 13 jobs had been given 20 s before, and did not say `partial`. Another gave a job's submitted labels in place of its new ones.
+A client that polled a real node through six restarts got six such listings and six such labels. A cancel by label is safe, since it reads the ledger first.
+
+## The cause
+
+A reducer serves calls before it has read the amendments from the ledger. Neither `read_labels` nor `JobLister._page` looks at `are_read`, and the latter drops each job whose labels, as it knows them, do not match.
+
+[A test](../tests/known_issues/test_restarted_labels.py) is expected to fail. It covers only the read of labels.

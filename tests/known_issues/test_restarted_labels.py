@@ -1,0 +1,27 @@
+"""An open bug of a node that has just restarted. See journal/6609."""
+
+import asyncio
+import json
+
+from clippool.server.routing import Response
+from tests.known_issues.test_bounds import known
+from tests.reducer.staging import restart, run
+from tests.reducer.test_generations import Team
+from tests.reducer.test_steering_after_faults import call
+
+
+@known("a reducer answers before it has read the changes of labels from the ledger")
+def test_a_restarted_node_gives_a_jobs_new_labels_or_none():
+    async def scenario(world):
+        await Team(world).submit(labels={"sweep": "old"})
+        await call(world, "n0/0", "POST /v1/jobs/{id}/labels", b'{"labels": {"sweep": "new"}}')
+        await asyncio.sleep(3)
+        restart(world, "n1")
+        seen = set()
+        for _ in range(400):
+            await asyncio.sleep(0.01)
+            if isinstance(answer := await call(world, "n1/0", "GET /v1/jobs/{id}/labels"), Response):
+                seen.add(json.loads(answer.body)["labels"]["sweep"])
+        assert seen == {"new"}
+
+    run(scenario)
