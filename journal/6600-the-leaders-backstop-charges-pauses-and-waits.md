@@ -1,6 +1,6 @@
 # The leader's backstop charges rollouts for pauses and waits
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0.
 
 ## How it showed
 
@@ -13,4 +13,6 @@ With no fault, 16 rollouts that each blocked their shared event loop for 2 s gav
 A worker does not charge a rollout for such time, and gives it up as lost only at four times its limit. But `hangs.review` stops it at twice the limit, plus twice `cleanup_s`, plus 5 s, by its plain age.
 With a declared limit it always gives the declared score. Only a learnt limit asks whether the worker was paused. A leader that hears no worker gives none up, so the draws are still open when the fleet wakes.
 
-[A test](../tests/known_issues/test_uncharged_waits.py) is expected to fail.
+[A test](../tests/scheduler/test_backstop.py) failed before the fix.
+
+**Fix.** Only a worker knows what to charge, so the leader's backstop gives no declared score, and the rollout runs again. It now also waits for the four limits that a worker allows.

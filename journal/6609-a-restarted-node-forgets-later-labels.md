@@ -1,6 +1,6 @@
 # A restarted node forgets later labels for a moment
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0.
 
 ## How it showed
 
@@ -11,4 +11,6 @@ A client that polled a real node through six restarts got six such listings and 
 
 A reducer serves calls before it has read the amendments from the ledger. Neither `read_labels` nor `JobLister._page` looks at `are_read`, and the latter drops each job whose labels, as it knows them, do not match.
 
-[A test](../tests/known_issues/test_restarted_labels.py) is expected to fail. It covers only the read of labels.
+[A test](../tests/reducer/test_restarted_labels.py) failed before the fix. It covers only the read of labels.
+
+**Fix.** Until it has read them, a reducer answers 503 to a listing and to a read of labels.

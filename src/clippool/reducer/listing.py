@@ -57,6 +57,7 @@ class JobLister:
         partition_map = self._maps.current
         if not partition_map.version:
             raise Unavailable("this node is waiting for the partition map")
+        self._jobs.amendments.check_read()
         holders = sorted({name for placement in partition_map.placements for name in placement.reducers})
         poll = self._peers.poll(holders, Find(partition_map.version, replace(search, limit=search.limit + 1)))
         found: dict[tuple[int, int], Listed] = {}

@@ -14,6 +14,7 @@ MIN_LIMIT_S = 60.0
 TIMES_P99, TIMES_P99_WITH_NO_RANGE = 30, 100  # with no range, an unknown draw has no bound
 FEW_DRAWS, FEW_SHARE = 2, 0.1
 GRACE_S = 5.0
+WAITING_TIMES = 4  # its declared limit, for which a worker lets a rollout wait for others
 UNPROVEN_TIMES_P99 = 10
 SLOWING_DRAWS = 4
 
@@ -27,8 +28,8 @@ def review(state: State, running: Running, now: float) -> None:
     rows, group, age_s = running.rows[at], running.group[at], running.age_s[at]
     job, declared_s = draws.job[rows], groups.timeout_s[group]
     patience_s, is_learnt = PATIENCE * jobs.deadline_s[job], declared_s == 0
-    # Its worker enforces a declared limit, and gives the rollout's set-up as long again.
-    backstop_s = 2 * (declared_s + jobs.cleanup_s[job]) + GRACE_S
+    # Its worker enforces a declared limit, and knows what to charge. This is for one that fails to.
+    backstop_s = WAITING_TIMES * declared_s + 2 * jobs.cleanup_s[job] + GRACE_S
     backstop_s[state.workers.runs_shards[draws.worker[rows]] | (jobs.block_size[job] > 1)] = np.inf
     # One that has finished no draw of the job may hang them all, so a rerun must still fit the deadline.
     is_proven = state.workers.has_scored[draws.worker[rows], job % JOB_MARKS]
@@ -49,7 +50,7 @@ def review(state: State, running: Running, now: float) -> None:
         groups.was_waited_for[group[is_hung & (age_s > patience_s)]] = True
         # A worker may still be setting up for its first draw of the job, or may have been paused.
         is_proven &= state.workers.returned_at[draws.worker[rows]] < draws.at[rows]
-        may_score = ~is_learnt | ~is_blind & is_proven
+        may_score = is_learnt & ~is_blind & is_proven
         may_score &= _are_single(state, rows)
         _time_out(state, rows[is_hung], may_score[is_hung], now)
 

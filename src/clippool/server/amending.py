@@ -48,6 +48,7 @@ def routes(reducer: Reducer) -> list[Route]:
         return Response(to_json(Versions(versions)))
 
     async def read_labels(request: Request) -> Response:
+        jobs.amendments.check_read()
         job = await jobs.find(request.params["id"])
         return Response(to_json(Labels(jobs.amendments.labels_of(place_of(job), job.spec.labels) or {})))
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from clippool.model.amendments import Amendment, JobPlace
 from clippool.model.codec import to_json
+from clippool.model.errors import Unavailable
 from clippool.model.job import Job, JobSummary, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
@@ -73,6 +74,10 @@ class Amendments:
 
     def screened(self, key: int, closed: Closed) -> Closed:
         return tombstone(closed) if key in self.deleted and self.is_deleted(key, closed) else closed
+
+    def check_read(self) -> None:
+        if not self.are_read:
+            raise Unavailable("this node has just started, and has yet to read the changes of labels")
 
     def labels_of(self, job: JobPlace, in_spec: dict[str, str] | None) -> dict[str, str] | None:
         return amended.labels_over(in_spec) if (amended := self._labelled.get(job)) else in_spec

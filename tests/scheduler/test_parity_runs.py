@@ -1,13 +1,11 @@
-"""An open bug of a generator whose worker is heard only through its peers. See journal/6606."""
+"""A generator whose worker is heard only through its peers."""
 
 import msgspec
 
 from clippool.wire.fleet import FRAME, Hello
-from tests.known_issues.test_bounds import known
 from tests.scheduler.agents import TASK, Agents
 
 
-@known("a denied grant does not break its run, which is granted it again though its worker offers no slots")
 def test_a_shard_whose_grant_never_reached_a_cut_off_generator_moves_to_another_worker():
     world = Agents([2], "generator", lambda *_: (1.0, 0.05), turn_s=0.05)
     job, worker = world.submit(40, 2, redundancy="parity:2+1"), world.workers[0]

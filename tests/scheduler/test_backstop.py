@@ -1,12 +1,10 @@
-"""An open bug of the leader's own time limit. See journal/6600."""
+"""The leader's own time limit on a draw that has a declared one."""
 
 import pytest
 
-from tests.known_issues.test_bounds import known
 from tests.scheduler.scripts import Script
 
 
-@known("the leader's backstop goes by a draw's plain age, and always gives the declared score")
 @pytest.mark.parametrize("is_paused", [True, False])
 def test_a_draw_that_its_worker_does_not_charge_gets_no_declared_score(is_paused):
     """It takes 35 s, of which its worker charges under 10. The rest is a pause, or a wait for the loop."""

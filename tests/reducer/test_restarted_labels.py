@@ -1,16 +1,14 @@
-"""An open bug of a node that has just restarted. See journal/6609."""
+"""A node that has just restarted gives no labels that have since changed."""
 
 import asyncio
 import json
 
 from clippool.server.routing import Response
-from tests.known_issues.test_bounds import known
 from tests.reducer.staging import restart, run
 from tests.reducer.test_generations import Team
 from tests.reducer.test_steering_after_faults import call
 
 
-@known("a reducer answers before it has read the changes of labels from the ledger")
 def test_a_restarted_node_gives_a_jobs_new_labels_or_none():
     async def scenario(world):
         await Team(world).submit(labels={"sweep": "old"})
