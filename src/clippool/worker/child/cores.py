@@ -1,12 +1,15 @@
 """Measures how long a rollout has waited for cores that something else held, where Linux says so.
 
 That is the longest wait of any of its threads and commands. One that keeps all the cores busy by itself has
-lost nothing to others.
+lost nothing to others. Commands that come and go between two samples leave no figures, so one that began
+since the last sample stands for all of that time.
 """
 
 import contextlib
 import math
 import os
+import re
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,6 +19,7 @@ from clippool.worker.killing import all_pids
 
 SAMPLES = 16  # within one time limit, since a command's figures go when it ends
 STALE_S = 1.0  # the age at which the main thread's figures are read again
+_NEVER_SLEPT = re.compile(rb"\nState:\tR.*\nvoluntary_ctxt_switches:\t[01]\n", re.DOTALL)  # but to start
 
 Times = tuple[float, float]  # of a thread: on a core, and waiting for one
 
@@ -56,7 +60,10 @@ class Cores:
         before, times = run.core_times, {path: _times_of(path) for path in self._threads_of(run, now)}
         times[self._main], times["held"] = self._main_times, (held_s, held_s)
         if before:
-            gains = {path: _less(own, before.get(path, (0, 0))) for path, own in times.items()}
+            gains = {
+                path: _less(own, before[path]) if path in before else _over(now - run.sampled_at, path, own)
+                for path, own in times.items()
+            }
             most_s = gains.pop("held")[0]
             gains[self._main] = min(gains[self._main][0], most_s), min(gains[self._main][1], most_s)
             cpu_s, waits_s = zip(*gains.values(), strict=True)
@@ -84,6 +91,18 @@ class Cores:
 
 def _less(times: Times, before: Times) -> Times:
     return max(times[0] - before[0], 0), max(times[1] - before[1], 0)
+
+
+def _over(gap_s: float, thread: str, times: Times) -> Times:
+    """A new thread's times, had it gone on so for all of that gap. Linux adds a wait only once it is over."""
+    (cpu_s, waited_s), age_s = times, gap_s
+    with contextlib.suppress(OSError, IndexError):
+        ticks = int(Path(thread, "stat").read_bytes().rpartition(b") ")[2].split()[19]) + 1
+        age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
+        if _NEVER_SLEPT.search(Path(thread, "status").read_bytes()):
+            waited_s = max(waited_s, age_s - cpu_s)
+    scale = max(gap_s / max(age_s, cpu_s + waited_s, 1e-3), 1)
+    return cpu_s * scale, waited_s * scale
 
 
 def _times_of(thread: str) -> Times:
