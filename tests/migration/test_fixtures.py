@@ -10,7 +10,7 @@ import clippool
 from clippool.analysis.audit import verify
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
-from clippool.pooling.reports import ESTIMATOR_VERSION
+from clippool.pooling.reports import VERSIONS
 from tests.migration.stored import from_fixture, unpack
 from tests.node.harness import cli, command, eventually
 from tests.plain_http import Api, report
@@ -45,7 +45,7 @@ def check_rollouts_and_amendments(client, release):
         assert (result.plain_mean, result.redrawn) == (0.5, {"error": 1})
         assert [(one.shard, one.rollout, one.uri) for one in job.rollouts()] == saved
         checked = verify(job.status(), list(job.reports()))
-        older = f"clippool {release}" if result.estimator_version != ESTIMATOR_VERSION else None
+        older = f"clippool {release}" if result.estimator_version not in VERSIONS else None
         assert (checked.matches, checked.recompute_with) == (True, older)
     assert client.compare("singly", "late-heir").difference == pytest.approx(0)
     with pytest.raises(clippool.Deleted):

@@ -105,7 +105,7 @@ class Fleet(Agents):
         return self.workers[-1]
 
     def prove(self):
-        """Compares the workers in a job with no affinity, so that none wants peers for a while."""
+        """Compares the workers in a job with no affinity, so that none is new."""
         draw, self.draw = self.draw, lambda *_: (1.0, 1.0)
         self.finish(self.submit(60 * sum(one.slots for one in self.workers) // self.workers[0].slots, 2))
         self.draw = draw
@@ -135,7 +135,7 @@ class Figures(NamedTuple):
 class Sweep:
     """Its jobs come in one after another, for each benchmark in turn if it `is_by_benchmark`.
 
-    The ideal schedule has no delays, loads each checkpoint once, and yet shares the work out evenly. As a
+    The ideal schedule has no delays, loads each checkpoint twice, and yet shares the work out evenly. As a
     real worker must, it ends one checkpoint's draws before it loads the next. The bound need not.
     """
 
@@ -193,7 +193,10 @@ class Sweep:
             for row in job.lost
             if row.cause != Cause.OVERDUE
         }
-        took_s, loads_s = max(job.over_at for job in world.jobs.values()) - began, len(scales) * self.load_s
+        took_s, loads_s = (
+            max(job.over_at for job in world.jobs.values()) - began,
+            2 * len(scales) * self.load_s,
+        )
         ideal_s = (loads_s + sum(map(self._span_s, lengths_s.values()))) / self.workers
         bound_s = (loads_s + sum(map(sum, lengths_s.values())) / self.slots) / self.workers
         return Figures(

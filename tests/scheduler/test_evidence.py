@@ -160,7 +160,7 @@ def test_of_two_workers_that_differ_neither_is_convicted_and_of_three_the_odd_on
 @pytest.mark.parametrize("slots", [(16, 1, 1, 1, 1), (16, 128, 8), (128, 16, 8)])
 def test_a_worker_with_most_of_the_slots_does_not_set_the_standard(slots):
     world = fleet_of(slots, zeros_from(0))
-    world.finish(world.submit(100 * len(slots) * max(slots) // 16, 4))
+    world.finish(world.submit(100 * len(slots) * max(slots) // 16, 4), most_s=700)
     assert convicted(world) == [0]
 
 

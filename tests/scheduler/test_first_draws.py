@@ -60,7 +60,7 @@ def test_a_quick_outcome_never_replaces_a_slow_one(shards, rollouts, form, polic
 
 @pytest.mark.slow
 def test_rollouts_spread_over_every_slot():
-    world = fleet([2000, 700, 300], "rollout", steady(10))
+    world = fleet([1500, 1200, 300], "rollout", steady(10))
     world.submit(150, 20)
     assert world.finish() < 11 and world.rollouts == 3000
 

@@ -117,7 +117,7 @@ def test_a_sweep_that_is_split_keeps_to_both_rules():
     world = mixed(3, 2, is_checked=False)
     jobs = [world.of_model(f"m{at}", 16, **split(16)) for at in range(8) for _ in range(2)]
     world.finish()
-    assert all(map(is_whole, jobs)) and len(world.loads) <= 2.5 * 8
+    assert all(map(is_whole, jobs)) and len(world.loads) <= 2.5 * 2 * 8
 
 
 def watched(world):

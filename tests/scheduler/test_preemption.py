@@ -91,12 +91,12 @@ def test_it_takes_idle_slots_first():
     assert not low.lost
 
 
-def test_it_clears_just_one_worker_to_load_its_affinity():
+def test_it_clears_just_one_worker_for_each_half_to_load_its_affinity():
     world = busy_fleet()
     low = world.of_model("a", 20, 1)
     world.run(60)
     world.finish(world.of_model("b", 2, 1, **URGENT), most_s=20)
-    assert len(having_run(low)) == 3
+    assert len(having_run(low)) == 2 * 3
 
 
 @pytest.mark.slow

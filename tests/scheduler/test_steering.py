@@ -94,7 +94,7 @@ def test_the_longest_running_draws_are_listed_first_within_the_limit_and_the_fil
     world.worker(3, "early")
     first = world.submit(3, 1)
     world.run(10)
-    world.worker(8, "late")
+    world.worker(10, "late")
     second = world.submit(2, 4)
     world.run(5)
     found = ps(world, limit=4)

@@ -18,7 +18,7 @@ from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Stop
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
+from clippool.pooling import ESTIMATOR_VERSION, VERSIONS, arguments_of, pool_counted
 from clippool.pooling.provenances import column_of
 from clippool.stopping import Rule, Scores, pool_to_goal, with_baseline
 
@@ -99,10 +99,15 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
     version = job.result.estimator_version
     if version is None and job.spec.planned_rollouts and _ignores_plan(job.spec, job.result, reports):
         return verify(msgspec.structs.replace(job, spec=job.spec.as_before_plans()), reports, baseline)
-    has_formulas = version in (None, ESTIMATOR_VERSION)
+    has_formulas = version in (None, *VERSIONS)
     to_goal = has_formulas and job.status != "cancelled"
     pooled = pool_reports(
-        job.spec, reports, to_goal=to_goal, doubted=job.result.doubted_workers, partial=job.result.partial
+        job.spec,
+        reports,
+        to_goal=to_goal,
+        doubted=job.result.doubted_workers,
+        partial=job.result.partial,
+        version=version if version and has_formulas else ESTIMATOR_VERSION,
     )
     pooled = with_unused(pooled, job.result.unused)
     if job.result.untracked_draws is True and job.result == with_older_causes(job.result):
@@ -116,7 +121,7 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
         ]
         stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if has_formulas else ()))}
         recomputed = {name: getattr(pooled, name) for name in counts}
-    if version != ESTIMATOR_VERSION and stored.get("unscored") == sum(one.unscored for one in reports):
+    if version not in VERSIONS and stored.get("unscored") == sum(one.unscored for one in reports):
         del stored["unscored"], recomputed["unscored"]  # before 0.6, it was only what the reports said
     stored["reports"], recomputed["reports"] = len(job.result.counted), len(reports)
     if job.result.closed_by == "stopped" and not has_formulas:  # another estimator may stop elsewhere
@@ -136,7 +141,7 @@ def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None 
     outdated: list[Mismatch] = []
     if job.status == "final" and version and version < ESTIMATOR_VERSION and reports:
         today = _as_of_today(job.spec, job.result, reports)
-        unchanged = _unchanged(job.result, today, any(one.ran_by for one in reports))
+        unchanged = _unchanged(job.result, today, any(one.ran_by for one in reports)) * (not has_formulas)
         for found, is_missed in _outdated(job.result, today):
             outdated.append(found)
             if is_missed and "estimate" in unchanged and found.field == "interval":
@@ -279,11 +284,12 @@ def pool_reports(
     to_goal: bool = True,
     doubted: Iterable[str] = (),
     partial: Collection[int] = (),
+    version: int = ESTIMATOR_VERSION,
 ) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
-        return pool_to_goal(spec, scores, name_of, frozenset(doubted), partial)
+        return pool_to_goal(spec, scores, name_of, frozenset(doubted), partial, version)
     shards, values, keys, unscored, provenance = scores
     return pool_counted(
         shards,
@@ -293,7 +299,7 @@ def pool_reports(
         unscored=unscored,
         provenance=provenance,
         doubted=frozenset(doubted),
-        **arguments_of(spec),
+        **arguments_of(spec, version),
     )
 
 

@@ -42,6 +42,7 @@ Z_975 = 1.96
 NO_FINDING = "no clear difference"
 SHOWS_PLAN = 0.5  # the share of a job's tasks that must have its largest size, for that to be its plan
 MAX_CHANGED, PRINTED_CHANGES = 20, 5
+NAMED_WORKERS = 3
 
 Reports = Sequence[CountedReport]
 Figures = Result | MetricResult | GroupResult
@@ -113,6 +114,11 @@ class Comparison(Difference, frozen=True, kw_only=True):
     versions_a: list[str] = []  # of the task's code, if both jobs' are known and they differ
     versions_b: list[str] = []
     lower_is_better: bool = False  # a harness says so of the first metric
+    unchecked_workers: list[str] = []  # of either job. The interval holds only if they are sound
+
+    @property
+    def unchecked(self) -> str | None:
+        return caveat_of(self.unchecked_workers)
 
     @property
     def other_code(self) -> str | None:
@@ -141,12 +147,24 @@ class Comparison(Difference, frozen=True, kw_only=True):
         ]
         if self.other_code:
             lines.append(f"versions differ: {self.other_code}")
+        if self.unchecked:
+            lines.append(f"unchecked: {self.unchecked}")
         for kind, parts in (("group", self.by_group), ("metric", self.metrics)):
             lines += [
                 f"{kind} {name!r}: {parts[name]}, {said}" for name, said in findings(parts, self.b).items()
             ]
         lines += [f"task {one.name!r}: {one.a:.4g} to {one.b:.4g}" for one in self.changed[:PRINTED_CHANGES]]
         return "\n  ".join(lines)
+
+
+def caveat_of(unchecked: Sequence[str]) -> str | None:
+    """What to say beside figures that rest on these workers."""
+    if not unchecked:
+        return None
+    more = len(unchecked) - NAMED_WORKERS
+    names = ", ".join(unchecked[:NAMED_WORKERS]) + f" and {more} more" * (more > 0)
+    who = "they are" if len(unchecked) > 1 else "it is"
+    return f"no other worker checked {names}, so this holds only if {who} sound"
 
 
 def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:
@@ -211,6 +229,7 @@ def comparison(
         lower_is_better=x.prefers_lower(lead[0]) or y.prefers_lower(lead[1]),
         stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         doubted_workers=sorted(doubted),
+        unchecked_workers=sorted({name for one in (x, y) for name in one.result.unchecked_workers or ()}),
         **_other_versions(a, b),
         uncompared_groups=[name for name in first.by_group if name not in headline.by_group],
         a=a.id,

@@ -33,6 +33,15 @@ def gate(
 
     With `each_group`, every group must be shown not to be.
     """
+    verdict = _verdict(found, margin, lower_is_better, each_group)
+    return (
+        msgspec.structs.replace(verdict, text=f"{verdict.text}; {found.unchecked}")
+        if found.unchecked
+        else verdict
+    )
+
+
+def _verdict(found: Comparison, margin: float, lower_is_better: bool, each_group: bool) -> Verdict:
     if not 0 <= margin < math.inf:
         raise Invalid(f"the margin must be a number from 0 up, in the metric's own unit, not {margin}")
     margin = float(margin)  # it may be numpy's

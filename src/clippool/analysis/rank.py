@@ -166,6 +166,7 @@ def _ranking(
                 counted=tasks if isinstance(figures[job], Figure) else round(figures[job].coverage * tasks),
                 labels=jobs[job].job.spec.labels or {},
                 owner=jobs[job].job.owner,
+                unchecked_workers=jobs[job].result.unchecked_workers or [],
             )
             for job in known
         ]

@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from clippool.analysis.compare import caveat_of
 from clippool.model.choosing import LeftOut, Part
 
 
@@ -21,6 +22,7 @@ class Standing(msgspec.Struct, frozen=True, kw_only=True):
     counted: int = 0  # of those
     labels: dict[str, str] = {}
     owner: str | None = None
+    unchecked_workers: list[str] = []  # as in its result
 
     @property
     def ranks(self) -> str:
@@ -98,7 +100,8 @@ def lead_of(table: list[Standing], part: Part, unlike: str | None) -> Lead:
 
     `unlike` is what the jobs are known to differ in, if that leaves no leader.
     """
-    warning = _warning_of(table)
+    caveat = caveat_of(sorted({name for one in table for name in one.unchecked_workers}))
+    warning = " ".join(filter(None, [_warning_of(table), caveat and f"In some jobs {caveat}."])) or None
     if part.differing or unlike:
         doubt = "may be of different benchmarks" if part.differing else "do not compare"
         sentence = f"no leader, since these jobs differ in {part.differing or unlike}, and so {doubt}"

@@ -146,6 +146,8 @@ def _print_comparison(comparison: "Comparison", if_missing: str) -> None:
         ("method", comparison.method),
     ]
     fields += [("stop", sentence) for sentence in comparison.stopped]
+    if comparison.unchecked:
+        fields.append(("unchecked", comparison.unchecked))
     if comparison.other_code:
         fields.append(("versions differ", comparison.other_code))
     if comparison.other_reading is not None:

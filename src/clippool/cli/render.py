@@ -217,6 +217,7 @@ def _worker_fields(result: Result) -> Fields:
         ("convicted workers", result.convicted_workers, "  (by their record in many jobs)"),
         ("doubted workers", result.doubted_workers, "  (counted, though unlike the rest in other jobs)"),
         ("unvouched workers", result.unvouched_workers, "  (took over their share before they had a record)"),
+        ("unchecked workers", result.unchecked_workers or [], "  (no other ran enough to check them)"),
     ]
     fields = [(name, some(workers) + why) for name, workers, why in named if workers]
     if result.task_code:

@@ -14,15 +14,17 @@ from clippool.model.coverage import rollout_coverage
 from clippool.pooling.counted import arguments_of, pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.intake import pool
-from clippool.pooling.reports import ESTIMATOR_VERSION
+from clippool.pooling.reports import ESTIMATOR_VERSION, VERSIONS, version_for
 from clippool.pooling.sampling_error import t_975
 
 __all__ = [
     "CLEAR_DEVIATIONS",
     "ESTIMATOR_VERSION",
+    "VERSIONS",
     "arguments_of",
     "pool",
     "pool_counted",
     "rollout_coverage",
     "t_975",
+    "version_for",
 ]

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, structs
 from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short, rollout_coverage, total_unscored, unscored_by_metric, with_plan
@@ -25,6 +25,7 @@ from clippool.pooling.flags import accused, flags
 from clippool.pooling.interval import Blanks, Interval
 from clippool.pooling.listed import Listed
 from clippool.pooling.mean import mean_size
+from clippool.pooling.one_worker import OneWorker
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import (
@@ -59,7 +60,7 @@ class Plan(Struct, frozen=True):
     has_figures: bool = True
 
 
-def arguments_of(spec: Spec) -> dict[str, Any]:
+def arguments_of(spec: Spec, version: int = ESTIMATOR_VERSION) -> dict[str, Any]:
     """The keywords with which `pool_counted` pools a job of this spec."""
     return {
         "total_shards": spec.shards,
@@ -76,6 +77,7 @@ def arguments_of(spec: Spec) -> dict[str, Any]:
         "own_scores": spec.own_scores,
         "equal_groups": spec.equal_groups,
         "strata": spec.strata,
+        "version": version,
     }
 
 
@@ -106,6 +108,7 @@ def pool_counted(
     conflicting: ShardSet = _NONE,
     on_interval: OnInterval | None = None,
     has_figures: bool = True,
+    version: int = ESTIMATOR_VERSION,
 ) -> Result:
     """Pool valid reports, sorted by shard and one per shard. Never raises.
 
@@ -138,7 +141,17 @@ def pool_counted(
     most_rollouts = max_rollouts_per_shard or rollouts_per_shard
     is_uneven = bool(max_rollouts_per_shard and not rollouts_per_shard)
     settings = Settings(
-        most_rollouts, weighting, assignment, own_scores, equal_groups, is_look, doubted, is_uneven, strata
+        most_rollouts,
+        weighting,
+        assignment,
+        own_scores,
+        equal_groups,
+        is_look,
+        doubted,
+        is_uneven,
+        strata,
+        is_scheduled,
+        version,
     )
     return pool_planned(
         shard,
@@ -189,6 +202,8 @@ def pool_planned(
                 on_interval(at, interval)
     suspects = {name_of(key) for key in workers.keys[named].tolist() if key}
     doubted = workers.among(settings.doubted)[1] if settings.doubted and not settings.own_scores else []
+    lone = {key for one in intervals.values() if one.one_worker for key in one.one_worker.unchecked.tolist()}
+    unchecked = listed.names_of(lone, name_of) if listed else set(map(name_of, lone))
     if listed:
         suspects, doubted = suspects | listed.accused(name_of), sorted({*doubted, *listed.doubted()})
     first = structs.asdict(figures[0])
@@ -197,12 +212,13 @@ def pool_planned(
     return Result(
         **first,
         interval_with_missing=figures[0].interval if _ranges(plan)[0] else None,
-        estimator_version=ESTIMATOR_VERSION,
+        estimator_version=settings.version,
         counted=counted,
         missing=missing,
         short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
         suspect_workers=sorted(suspects)[:MAX_SUSPECTS],
         doubted_workers=doubted,
+        unchecked_workers=sorted(unchecked) or UNSET,
         redrawn=listed.draws.redrawn if listed else {},
         unscored=total_unscored(values[:, :, 2], unscored),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
@@ -267,6 +283,8 @@ def _pool_metrics(
         steps = listed.steps(at, own_weighed.judge.survey, verdict, limits) if listed else (None, None)
         if fitted := fit(own_weighed, verdict, *steps):
             intervals[at] = interval_of(fitted, plan.has_figures)
+            if settings.allows_for_one_worker:
+                intervals[at].one_worker = OneWorker(fitted, intervals[at].primary)
             if listed:
                 listed.allow_for_absurd(at, intervals[at])
     if len(intervals) > 1:
@@ -322,6 +340,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
     absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
+    interval.allow_for_one_worker()
     if not interval.is_bounded:
         interval.allow_for_skew()
     interval.allow_for_lost(interval.scatter_of_lost())

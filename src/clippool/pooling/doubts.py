@@ -15,10 +15,10 @@ from itertools import product
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.interval import ALONE, Interval, LazyInterval
+from clippool.pooling.interval import Interval, LazyInterval
 from clippool.pooling.passes import product_by, sum_by
 from clippool.pooling.proof import EXPLAINED_ERRORS
-from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
+from clippool.pooling.reports import ALONE, TINY, WITNESSES, Z_975, Floats, Ints, Mask, count, most, total
 from clippool.pooling.rollout_doubts import add_rollout_readings
 from clippool.pooling.sampling_error import Errors, Reading
 from clippool.pooling.shifts import LYING_SHARE, Shifts

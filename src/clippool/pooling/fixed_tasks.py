@@ -27,6 +27,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     if interval.is_bounded and groups.total(groups.planned) == 1:  # it has only its rollouts' error already
         same = copy(interval)
         same.doubts = {}
+        same.allow_for_one_worker()
         same.allow_for_lost(interval.scatter_of_lost())
         return same
     margin, share = groups.of_job(primary.margin), groups.each(primary.planned)
@@ -74,6 +75,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     narrowed.has_fixed_tasks = is_narrower
     if own < math.inf:
         narrowed.margins = math.sqrt(own), math.sqrt(own)
+    narrowed.allow_for_one_worker(narrowed.margins if is_narrower else None)
     if not is_narrower:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
     if is_narrower and interval.extremes:

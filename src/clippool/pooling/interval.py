@@ -17,13 +17,12 @@ from clippool.pooling.bound import Limits
 from clippool.pooling.correction import Unknown
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_of, mean_size
-from clippool.pooling.reports import TINY, WITNESSES, Z_975, Floats, Ints, Mask, Range, count, most
+from clippool.pooling.one_worker import OneWorker
+from clippool.pooling.reports import ALONE, TINY, WITNESSES, Z_975, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.sampling_error import Errors, Reading, SamplingError
 from clippool.pooling.skew import skewed_ends
 from clippool.pooling.strata import are_unopposed, strata_of
 from clippool.pooling.trust import Judge
-
-ALONE = 0.75  # of a group's weight: with more, the group is one worker's word
 
 
 class Sized(NamedTuple):
@@ -69,6 +68,7 @@ class Interval:
         self.clock_shift: Floats = 0.0 * self.groups.counts  # by group, if all lengths and losses are true
         # By report: how far down and up the readings of single rollouts move the scores.
         self.disputed: tuple[Floats, Floats] = 0.0, 0.0
+        self.one_worker: OneWorker | None = None
         self.has_fixed_tasks = False  # so that rollouts are the sample, and not shards
 
     def _begin(self) -> Reading | Errors:
@@ -86,15 +86,21 @@ class Interval:
     def _hull(self, low: Floats, high: Floats) -> tuple[Floats, Floats]:
         return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
 
+    def allow_for_one_worker(self, least: tuple[Floats, Floats] | None = None) -> None:
+        """`least` has the margins by chance, if they are not those of the primary reading."""
+        if self.one_worker:
+            low, high, is_shown = self.one_worker.ends(least)
+            self.hold("workers_differ" if is_shown else None, low, high)
+
     def allow_for_skew(self) -> None:
         """Widens the long side. That comes late, since a fixed benchmark may go without it."""
         self.low, self.high = self._hull(*skewed_ends(self.fit, self.primary))
 
-    def hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:
+    def hold(self, cause: DoubtCause | None, low: Floats, high: Floats) -> None:
         groups = self.groups
         self.low, self.high = self._hull(low, high)
         below, above = self._primary_ends[0] - groups.of_job(low), groups.of_job(high) - self._primary_ends[1]
-        if below > 0 or above > 0:
+        if cause and (below > 0 or above > 0):
             known = self.doubts.get(cause, Doubt(cause, 0.0, 0.0))
             self.doubts[cause] = Doubt(cause, max(below, known.below), max(above, known.above))
 

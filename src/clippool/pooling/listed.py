@@ -1,6 +1,6 @@
 """Runs the steps that read single rollouts, for all the metrics of a job whose reports list some."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import numpy as np
 
@@ -119,9 +119,13 @@ class Listed:
 
     def accused(self, name_of: Callable[[int], str]) -> set[str]:
         """The names of the workers that these steps convicted."""
-        is_accused = self._accused & self._runners.is_named
-        names, keys = self._runners.names_of(is_accused), self._runners.keys[is_accused]
-        return {names.get(key) or name_of(key) for key in keys.tolist()}
+        return self.names_of(self._runners.keys[self._accused & self._runners.is_named].tolist(), name_of)
+
+    def names_of(self, keys: Collection[int], name_of: Callable[[int], str]) -> set[str]:
+        """`name_of` knows only the workers that reports are charged to."""
+        is_chosen = np.isin(self._runners.keys, np.array(list(keys), np.uint64))
+        names = self._runners.names_of(is_chosen) if keys else {}
+        return {names.get(key) or name_of(key) for key in keys}
 
     def doubted(self) -> frozenset[str]:
         """The workers that other jobs cast doubt on, and that ran rollouts of other workers' shards."""

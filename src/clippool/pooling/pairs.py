@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.model.result import Result
-from clippool.pooling import unseen
+from clippool.pooling import one_worker, unseen
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
@@ -156,6 +156,7 @@ class Pairs:
                 ends, other = _hull(ends, found[:2]), _farther(mean, other, found[2])
         ends = _hull(ends, self._if_workers_differ())
         ends = _hull(ends, self._if_both_fleets_differ())
+        ends = _hull(ends, self._if_one_worker_is_wrong(np.abs(by_chance - mean)))
         with_sizes = whole = _hull(ends, self._if_size_follows_score())
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
@@ -258,6 +259,22 @@ class Pairs:
             chosen = {np.argmin(ends, axis=0)[0], np.argmax(ends, axis=0)[1], len(ends) - 1} if ends else ()
             farthest.append([own[1 + at] for at in sorted(chosen)])
         yield from starmap(read, product(*farthest))
+
+    def _if_one_worker_is_wrong(self, margins: Floats) -> Floats:
+        """The ends. Each job's scores are taken less what the other's foretell, so tasks blur no worker."""
+        likelier, groups = self._likelier, len(self._count)
+        if not any(side.parts for side in self.sides):
+            return np.array([likelier.difference] * 2)
+        weights, moves = self.by_pair()[0], []
+        scores = [(side.estimate + side.correction)[at] for side, at in zip(self.sides, self.at, strict=True)]
+        apart = [(own - self._sum(likelier.parts * own)[self.group]) / self._step for own in scores]
+        for job, (side, at) in enumerate(zip(self.sides, self.at, strict=True)):
+            other = weights * apart[1 - job]
+            slope = min(max(total(other * apart[job]) / (total(other * apart[1 - job]) + TINY), 0.0), 1.0)
+            parts = (side.parts or one_worker.NO_PARTS).of_shards(at, len(side.size))
+            rest = scores[job] - slope * scores[1 - job]
+            moves.append(one_worker.moves_of(parts, self.group, weights, rest, groups)[0])
+        return likelier.difference + one_worker.of_difference(*moves).margins(margins)[0] * [[-1], [1]]
 
     def _if_workers_differ(self) -> Floats:
         """The ends if some workers are shifted in each job that found so.

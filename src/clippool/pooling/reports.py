@@ -21,9 +21,13 @@ Mask = NDArray[np.bool_]
 Range = tuple[float, float]
 
 # Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
-ESTIMATOR_VERSION = 14
+ESTIMATOR_VERSION = 15
+# It only added `one_worker`, so version 14 is still computed, for the jobs that its nodes may have to close.
+ONE_WORKER_VERSION, ONE_WORKER_FORMAT = 15, 15
+VERSIONS = 14, 15
 
 WITNESSES = 3  # something unusual is believed once this many workers show it
+ALONE = 0.75  # of a group's weight: with more, the group is one worker's word
 MAX_N = 2.0**40
 Z_975 = 1.959963984540054
 PASS_SCORES = 1.0, 100.0  # what a pass may be worth, where no range says
@@ -40,6 +44,17 @@ class Settings(Struct, frozen=True):
     doubted: frozenset[str] = frozenset()  # workers whose scores in other jobs were unlike the rest
     is_uneven: bool = False  # its plan is of shards that differ in size
     strata: tuple[int, ...] = ()  # by group, if they differ in the workers that may run them
+    is_scheduled: bool = False  # `clippool worker` ran it
+    version: int = ESTIMATOR_VERSION
+
+    @property
+    def allows_for_one_worker(self) -> bool:
+        return self.is_scheduled and not self.own_scores and self.version >= ONE_WORKER_VERSION
+
+
+def version_for(format: int) -> int:
+    """Of a job that was accepted in that format, so that all its proposers agree during an upgrade."""
+    return ESTIMATOR_VERSION if format >= ONE_WORKER_FORMAT else VERSIONS[0]
 
 
 def numbered(keys: Ints) -> Ints:

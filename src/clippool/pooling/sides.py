@@ -11,6 +11,7 @@ from clippool.model.coverage import rollouts_run, with_plan
 from clippool.model.result import Result
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.interval import Interval
+from clippool.pooling.one_worker import Parts
 from clippool.pooling.provenances import Provenances
 from clippool.pooling.reports import MAX_N, Floats, Mask, Range
 from clippool.pooling.strata import have_peers, strata_of
@@ -37,6 +38,7 @@ class Side(NamedTuple):
     by_shard: bool = False  # these two are its job's way to weigh, which serves both sides
     equal_groups: bool = False
     is_bounded: bool = True
+    parts: Parts | None = None  # if any one of its workers may be wrong
 
     def readings(self) -> list[tuple[Mask, Floats]]:
         """The shards that each believes, and their sizes. The likelier comes first."""
@@ -54,7 +56,8 @@ class Side(NamedTuple):
         return bool(is_open.any() or not self.others.any(axis=1).all())
 
     def of_shards(self, shards: NDArray[Any]) -> "Side":
-        return Side._make(part[..., shards] if isinstance(part, np.ndarray) else part for part in self)
+        found = Side._make(part[..., shards] if isinstance(part, np.ndarray) else part for part in self)
+        return found._replace(parts=self.parts and self.parts.of_shards(shards, len(self.size)))
 
 
 def pool_sides(
@@ -144,4 +147,5 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
         survey.settings.weighting == "shards",
         survey.settings.equal_groups,
         interval.is_bounded,
+        interval.one_worker.for_pairs() if interval.one_worker else None,
     )

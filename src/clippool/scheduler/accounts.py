@@ -5,7 +5,6 @@ further account, whose team is such a scope as `model.scopes` defines. Each metr
 """
 
 import math
-import struct
 
 import msgspec
 import numpy as np
@@ -16,8 +15,7 @@ from clippool.scheduler.ranks import BETS, READINGS
 
 MAX_PAGES = 32
 MAX_STORED = 2_000  # accounts. So many are also kept of workers that have gone
-_HASTY, _COMPARED = "hasty", "compared"  # are stored in place of a metric
-_COUNTS = struct.Struct("<qi")
+_HASTY = "hasty"  # is stored in place of a metric
 _AFTER_TEAM = "\0"  # no token's name has it
 
 # By team and name: shards, failures, units, and evidence by the digest of each metric.
@@ -31,9 +29,6 @@ class Accounts(Table):
     failures = column(np.intp)
     units = column(np.float64)  # that were weighed. See `evidence`
     unit = column(np.float64, 1)  # the rollouts in its last
-    compared = column(np.intp)  # its units that were ranked among other workers'. See `vetting`
-    compared_at = column(np.float64, -math.inf)
-    shares = column(np.intp)  # the affinities that it has shared for that
     is_hasty = column(bool)  # as was last shown. See `hasty`
     level = column(np.float32)  # the most evidence on any page and bet, under the kindest reading
     checked = column(np.float32)  # its `level` when a check last found nothing
@@ -107,12 +102,7 @@ class Accounts(Table):
                 int(failures[row]),
                 self.units.item(row),
                 {self.pages[page]: own[page].tobytes() for page in where(own.any(1)).tolist()}
-                | ({_HASTY: b""} if self.is_hasty[row] else {})
-                | (
-                    {_COMPARED: _COUNTS.pack(self.compared[row], self.shares[row])}
-                    if self.compared[row]
-                    else {}
-                ),
+                | ({_HASTY: b""} if self.is_hasty[row] else {}),
             )
         if rest := self.units.sum() - self.units[rows].sum():  # no worker has this name
             stored[_AFTER_TEAM] = 0, 0, stored.get(_AFTER_TEAM, (0, 0, 0))[2] + float(rest), {}
@@ -130,9 +120,6 @@ class Accounts(Table):
             self.failures[row] += failures
             self.units[row] += units or shards
             self.is_hasty[row] |= _HASTY in pages
-            if len(counts := pages.get(_COMPARED, b"")) == _COUNTS.size:
-                compared, self.shares[row] = _COUNTS.unpack(counts)
-                self.compared[row], self.compared_at[row] = self.compared[row] + compared, now
             for metric, logs in pages.items():
                 if len(logs) >= 2 * BETS and (page := self.page(metric, in_use)) >= 0:
                     self.evidence[row, page] += np.frombuffer(logs[-2 * BETS :], "<f2")

@@ -10,10 +10,10 @@ from clippool.model.changes import Loaded
 from clippool.model.draws import DRAW, Runner, Stage
 from clippool.model.lengths import LENGTH, are_timed
 from clippool.model.runner_index import RunnerIndex
-from clippool.scheduler import families, lengths, runs, scores
+from clippool.scheduler import families, halves, lengths, runs, scores
 from clippool.scheduler.columns import Array, are_first, sizes_of, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import LISTED, NO_SCORE, QUEUED
+from clippool.scheduler.tables import JOB_MARKS, LISTED, NO_SCORE, QUEUED
 
 
 class Described(NamedTuple):
@@ -93,7 +93,7 @@ def _read_draws(state: State, own: _Jobs, begun: list[Array], now: float) -> Non
     draws.failures[rows] = np.minimum(failures.take(kin), jobs.max_attempts.take(job) - 1)
     draws.deaths[rows], draws.has_failed[rows] = np.minimum(deaths.take(kin), 2), failures.take(kin) > 0
     draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
-    draws.phase[listed] = LISTED
+    draws.phase[listed], draws.is_charged[queued] = LISTED, draws.failures.take(queued) > 0
     draws.age[listed] = np.concatenate([one.ages_s for one in own.loaded]).take(opened)
     # If it was begun, the quick ones beside them have no records.
     draws.is_recorded[listed] = jobs.was_begun.take(job[: len(opened)])
@@ -102,6 +102,9 @@ def _read_draws(state: State, own: _Jobs, begun: list[Array], now: float) -> Non
         getattr(draws, name)[listed] = table[name][opened]
     runners = {id(one.draws.runners): one.draws.runners for one in own.loaded}
     state.occupy(listed, _workers_of(state, table["runner"][opened], list(runners.values()), now))
+    standing = where(is_scored | is_real & (stage == Stage.GRANTED.value))
+    standing = standing.compress(are_first(whose.take(standing)))
+    _read_shares(state, own, table.take(standing), place.take(standing), "draws", np.ones(len(standing)))
     if len(copied := where(((opens > 1) | (best != NO_SCORE)).take(kin[: len(opened)]))):
         families.adopt(state, listed.take(copied), following.take(copied), best.take(kin.take(copied)))
 
@@ -130,6 +133,17 @@ def _workers_of(state: State, keys: Array, runners: list[Mapping[int, Runner]], 
     return rows
 
 
+def _read_shares(state: State, own: _Jobs, rows: Array, place: Array, part: str, weights: Array) -> None:
+    """These rows are from that part of what was loaded."""
+    worker = state.worker_rows.rows_of(rows["runner"].copy(), state.workers.key)
+    at = where((worker > 0) & (rows["stage"] == Stage.SCORED.value) & (rows["seconds"] >= 0))
+    state.workers.has_scored[worker.take(at), own.rows.take(place.take(at)) % JOB_MARKS] = True
+    keys, firsts, whose = np.unique(rows["runner"], True, True)
+    pairs = zip(keys.tolist(), place.take(firsts).tolist(), strict=True)
+    runners = [getattr(own.loaded[at], part).runners[key] for key, at in pairs]
+    halves.adopt(state, own.rows.take(place), own.groups_of(place, rows["rollout"]), runners, whose, weights)
+
+
 def _read_later_scores(state: State, own: _Jobs, scored: Array, place: Array, values: Array) -> None:
     job = own.rows.take(place)
     scores.tally(state, job, own.groups_of(place, scored["rollout"]), values)
@@ -142,6 +156,7 @@ def _read_samples(state: State, own: _Jobs) -> None:
     sample, place = _joined([one.sample.rows for one in own.loaded], DRAW)
     weights = np.array([np.count_nonzero(one.is_done) / one.sample.count for one in own.loaded]).take(place)
     values, job = scores.values_of([one.sample.scores for one in own.loaded]), own.rows.take(place)
+    _read_shares(state, own, sample, place, "sample", weights)
     weights = weights.repeat(state.jobs.metrics.take(job))
     scores.tally(state, job, own.groups_of(place, sample["rollout"]), values, weights)
     timed, place = _joined([one.lengths.tobytes() for one in own.loaded], LENGTH)

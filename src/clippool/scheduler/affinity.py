@@ -2,15 +2,17 @@
 
 A *claim* is the jobs of one affinity. A worker *serves* its claim while that has work for it. One that does
 not is *free*, and takes the claim that comes first by the rules of `shares`, among those that are *worth* a
-load: a claim that nobody serves, or one whose queue will outlast the load. So a sweep loads each checkpoint
-once, and shares only its last ones. A claim comes first, and is worth a load, while it *lacks peers* for a
-worker that `vetting` wants compared. Those that do must be a minority, or else there must be five workers.
+load: a claim that lacks a server, or one whose queue will outlast the load. No worker runs over half of a
+job, as `halves` says, so a new claim wants two servers, and a sweep loads each checkpoint twice. A claim is
+*owed* its second half once a worker is barred from it. If nobody serves it then, it comes before other
+owners' claims. Otherwise an owner whose share is one worker would begin all its jobs, and finish none.
 
 A worker leaves a claim that it serves only for one that is worth a load, and that
 
 - has a higher priority, and the same owner;
 - has an owner who holds fewer slots, even after the move;
-- has nobody, and no lower priority, while its own claim has others;
+- lacks a server, and has no lower priority, while its own claim has two others. One other is enough if
+  that claim has nobody, and is owed or much smaller;
 - or has an owner who holds nothing. Then they take turns.
 
 In the last two cases it first stays for `TENURE` loads. Two models may not fit in its memory, so a worker is
@@ -19,21 +21,17 @@ In the last two cases it first stays for `TENURE` loads. Two models may not fit 
 
 import numpy as np
 
-from clippool.scheduler import loads, piles, placing
+from clippool.scheduler import halves, loads, piles, placing
 from clippool.scheduler.columns import Array, are_first, distinct, totals, where
 from clippool.scheduler.dealing import MISSED_S, are_present, sound_workers
 from clippool.scheduler.shares import SMALLER
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, MIN_WORKERS, OPEN
+from clippool.scheduler.tables import ACTIVE, OPEN
 from clippool.wire.fleet import Do
 
 TENURE, MIN_TURN_S = 10, 30.0
 GRACE_S = 3.0  # an idle worker waits for a claim that is held up for so long, and for a load's time
 ARRIVING_S, MAX_ARRIVING_S = 1.0, 10.0  # no claim is shared while more may be on their way, as in a sweep
-MAX_PEERS = 5  # so that two broken workers are outvoted
-MIN_SHARED = 4 * MIN_WORKERS  # draws that a claim must have left, if peers are to come for them
-KEPT_DRAWS = 100 * MIN_WORKERS  # for them
-PEER_LOADS = 2  # for so long are those waited for that are on their way
 MAX_MOVES = 256  # of each sort, in one plan
 PAUSE_S_PER_MOVE = 1e-3
 LATE_LOADS, MIN_LATE_S, FIRST_LATE_S = 10, 60.0, 1800.0  # a load is given up after so many usual ones
@@ -53,9 +51,29 @@ class _View:
         self.head[plan.claim.take(at)] = own.take(at)
         self.owner, self.priority = jobs.owner.take(self.head), jobs.priority.take(self.head)
         self.accepted_ms, self.copies = jobs.accepted_ms.take(self.head), jobs.copies.take(self.head)
+        self.servers = np.maximum(
+            self.copies, 1 + (totals(plan.claim, plan.need_two & (waiting.take(own) > 0), size) > 0)
+        )
+        job, self._barred, most = (one.compress(np.isin(plan.bars[1], workers)) for one in plan.bars)
+        self._claim = plan.keys.searchsorted(jobs.affinity.take(job))
+        self._withheld = np.maximum(waiting.take(job) - most, 0)
         most = totals(plan.claim, np.minimum(jobs.busy + waiting, jobs.max_running).take(own), size)
         self.wanted = most  # slots
         self.left = self.waiting + totals(plan.claim, jobs.busy.take(own), size)
+
+    def has_work_for(self, worker: int) -> Array:
+        """By claim."""
+        withheld = totals(self._claim, self._withheld * (self._barred == worker), len(self.waiting))
+        flags: Array = self.waiting > withheld
+        return flags
+
+    def have_work(self, claims: Array) -> Array:
+        """By worker. Each is given a claim."""
+        withheld = totals(
+            self._barred, self._withheld * (claims.take(self._barred) == self._claim), len(claims)
+        )
+        flags: Array = self.waiting.take(claims) > withheld
+        return flags
 
     def are_ready_without(self, unfit: frozenset[int]) -> Array:
         """For a worker that fails these jobs."""
@@ -76,8 +94,16 @@ class _Plan:
         self._may_share = (
             totals(self.claim, (ages_s > MAX_ARRIVING_S) | (ages_s.min() > ARRIVING_S), size) > 0
         )
-        self._has_time = totals(self.claim, ages_s > loads.PATIENCE * jobs.deadline_s.take(own), size) == 0
         self._sizes = totals(self.claim, jobs.size.take(own), size)
+        self.need_two, self.bars = (
+            halves.need_two(state, own) & (sound_workers(state).take(own) > 1),
+            self._bars(),
+        )
+        self._is_owed = (
+            np.bincount(self.keys.searchsorted(jobs.affinity.take(self.bars[0])), minlength=size) > 0
+        )
+        self._stayed_s = np.where(workers.is_cold, 0, now - workers.warm_at)
+        self._turn_s = max(TENURE * (state.load_s + state.draw_s), MIN_TURN_S)
         self._views, self._serves = self._look(supply), np.zeros(workers.capacity, bool)
         owners, is_plain = len(state.eligibility.owners) + 1, (jobs.affinity == 0) & (jobs.stage == ACTIVE)
         self._holds = totals(jobs.owner, jobs.busy * is_plain, owners)
@@ -93,26 +119,26 @@ class _Plan:
         loading_s = (state.load_s - (now - workers.cold_at).clip(0)).clip(0) * workers.is_cold
         self._loading_s = np.full(size, state.load_s)  # until the first of its servers is warm
         np.minimum.at(self._loading_s, self._held[counts], loading_s[counts])
-        self._wanting, self._able = totals(self._held, counts & workers.wants_peers, size), np.zeros(size)
-        np.maximum.at(self._able, self.claim, sound_workers(state).take(own))
         self.moves = 0
 
-    def _peers(self) -> Array:
-        """By claim: how many workers it needs for comparisons."""
-        counts: Array = np.minimum(2 * self._wanting + 1, self._able.clip(max=MAX_PEERS))
-        return counts * (counts >= MIN_WORKERS)
-
-    def _lack_peers(self, view: _View) -> Array:
-        """By claim."""
-        flags: Array = (self._servers < self._peers()) & (view.left >= MIN_SHARED) & view.is_ready
-        return flags
+    def _bars(self) -> tuple[Array, Array, Array]:
+        """Jobs, workers that are barred from some lot of each, and the grants that those could still get."""
+        state, (job, worker) = self.state, halves.barred(self.state)
+        job, worker = (one.compress(state.jobs.affinity.take(job)) for one in (job, worker))
+        most = np.zeros(len(job), np.intp)
+        for one in distinct(worker.compress(state.jobs.is_split.take(job))).tolist():
+            own = job.compress(worker == one)
+            most[worker == one] = piles.waiting(state, one, state.draws.queued.peek(), self._now, own).take(
+                own
+            )
+        return job, worker, most
 
     def _look(self, supply: Array) -> list[_View]:
         """A slow worker takes only what no sound one may."""
         state, draws, jobs, workers = self.state, self.state.draws, self.state.jobs, self.state.workers
         queued, views = draws.queued.peek(), []
         able, reruns = (
-            where(are_present(state) & ~workers.is_failing),
+            where(are_present(state) & ~workers.is_failing & ~workers.is_summoned),
             np.bincount(draws.job[queued], minlength=jobs.capacity),
         )
         reruns += jobs.kept_back > 0
@@ -132,7 +158,7 @@ class _Plan:
     def _find_servers(self, view: _View) -> None:
         state, workers, own, now = self.state, self.state.workers, view.workers, self._now
         held = self._held.take(own)
-        has_work = view.waiting.take(held) > 0
+        has_work = view.have_work(self._held).take(own)
         workers.fed_at[own.compress(has_work & ((workers.busy.take(own) > 0) | view.is_ready.take(held)))] = (
             now
         )
@@ -143,25 +169,35 @@ class _Plan:
         for worker, jobs in state.strikes.unfit.items():
             if worker in own and view.head[claim := self._held[worker]] in jobs:
                 self._serves[worker] &= view.are_ready_without(jobs)[claim]
-        np.add.at(self._holds, view.owner.take(held), workers.slots.take(own) * self._serves.take(own))
+        # One that has just come for a second half must not be sent away as more than its owner's share.
+        is_lent = self._is_owed.take(held) & (self._stayed_s.take(own) < self._turn_s)
+        np.add.at(
+            self._holds, view.owner.take(held), workers.slots.take(own) * (self._serves.take(own) & ~is_lent)
+        )
 
     def _are_worth(self, view: _View, idle_s: float = 0) -> Array:
         """By claim. A guess may be wrong, so one that has been idle for a load's time joins any queue."""
         state, slots = self.state, self._slots
         lasts_s = self._loading_s + state.draw_s * (view.left - slots) / np.maximum(slots, 1)
         is_queued = self._may_share & (view.wanted > slots) & (lasts_s + idle_s >= state.load_s)
-        flags: Array = view.is_ready & ((self._servers < view.copies) | is_queued)
-        return flags | self._lack_peers(view)
+        flags: Array = view.is_ready & ((self._servers < view.servers) | is_queued)
+        return flags
 
-    def _first(self, view: _View, own: Array) -> int:
-        """Of these claims."""
+    def _first(self, view: _View, own: Array, is_free: bool) -> int:
+        """Of these claims. A worker that must leave another for it goes first to one that has nobody."""
+        if is_free and (is_owed := self._is_owed & (self._servers == 0)).take(own).any():
+            highest = np.full(len(self._holds), np.iinfo(np.intp).min)
+            np.maximum.at(highest, view.owner.take(own), view.priority.take(own))
+            if len(owed := own.compress((is_owed & (view.priority == highest.take(view.owner))).take(own))):
+                return int(owed[view.accepted_ms.take(owed).argmin()])
         holds = self._holds.take(view.owner.take(own))
         own = own.compress(holds == holds.min())
         own = own.compress(view.owner.take(own) == view.owner[own[view.accepted_ms.take(own).argmin()]])
         own = own.compress(view.priority.take(own) == view.priority.take(own).max())
-        if len(vetting := own.compress(self._lack_peers(view).take(own))):
-            return int(vetting[self._servers.take(vetting).argmax()])
-        if not len(unserved := own.compress(self._servers.take(own) < view.copies.take(own))):
+        unserved = own.compress((self._servers < view.copies).take(own))
+        if is_free or not len(unserved):
+            unserved = own.compress((self._servers < view.servers).take(own))
+        if not len(unserved):
             return int(own[(view.left.take(own) / self._slots.take(own)).argmax()])
         oldest = unserved[view.accepted_ms.take(unserved).argmin()]
         smallest = unserved[self._sizes.take(unserved).argmin()]
@@ -177,40 +213,6 @@ class _Plan:
                 self._place_free(view, own.compress((workers.busy.take(own) == 0) == is_idle))
         for view in self._views:
             self._move_servers(view)
-        self._gather_peers()
-
-    def _gather_peers(self) -> None:
-        """A worker keeps the last of its claim's draws until its peers have come, and have loaded it."""
-        state, workers, now, size = self.state, self.state.workers, self._now, len(self._servers)
-        held = placing.places_in(self.keys, workers.affinity)
-        is_there = workers.is_placed & ~workers.is_switching & (workers.leaves_for == 0)
-        is_there &= (peers := self._peers()).take(held) > 0
-        is_new = is_there & (totals(held, is_there, size).take(held) >= MIN_WORKERS)
-        is_new &= workers.shared != workers.affinity
-        workers.shared[is_new], workers.shared_at[is_new] = workers.affinity[is_new], now
-        workers.tries[is_new] += 1
-        state.accounts.shares[workers.account[is_new]] += 1
-        warm = totals(held, is_there & ~workers.is_cold, size)
-        is_there &= ~workers.is_cold | (workers.busy > 0)  # its first grants begin its load
-        since = np.where(workers.is_cold, now, np.maximum(workers.warm_at, workers.shared_at))
-        for view in self._views:
-            lacks, own = self._lack_peers(view), view.workers
-            others = totals(view.owner, self._servers * ~lacks, len(self._holds)).take(view.owner)
-            waits = (warm < peers) & (self._servers + others * lacks >= peers) & (view.waiting <= KEPT_DRAWS)
-            wait_s = (waits & self._has_time) * (TENURE * lacks + PEER_LOADS) * state.load_s
-            until = since.take(own) + wait_s.take(held.take(own))
-            workers.is_switching[own.compress(is_there.take(own) & (now < until))] = True
-
-    def _are_early(self, view: _View, own: Array) -> Array:
-        """Peers leave together, once their last draws have shown whether they must stay peers."""
-        jobs, workers = self.state.jobs, self.state.workers
-        shared = workers.affinity.compress(workers.wants_peers & (workers.shared == workers.affinity))
-        is_open = (jobs.affinity > 0) & (jobs.stage == ACTIVE) & ~jobs.is_over
-        is_open &= (jobs.left > 0) | (jobs.weighed != jobs.serial)
-        if view.is_ready.any():
-            is_open &= jobs.priority >= view.priority[view.is_ready].max()
-        flags: Array = np.isin(workers.affinity.take(own), np.intersect1d(shared, jobs.affinity[is_open]))
-        return flags & (view.waiting == 0).take(self._held.take(own))
 
     def _place_free(self, view: _View, own: Array) -> None:
         state, workers, now = self.state, self.state.workers, self._now
@@ -219,38 +221,24 @@ class _Plan:
         idle_s = (now - np.maximum(workers.fed_at, workers.joined_at).take(own)) * (
             workers.busy.take(own) == 0
         )
-        is_early = self._are_early(view, own) & (idle_s < state.load_s)
-        workers.is_placed[own.compress(is_early)] = True
-        own, idle_s = own.compress(~is_early), idle_s.compress(~is_early)
-        keys = (
-            -idle_s,
-            ~workers.wants_peers.take(own),
-            workers.busy.take(own),
-            workers.leaves_for.take(own) == 0,
-        )
+        keys = -idle_s, workers.busy.take(own), workers.leaves_for.take(own) == 0
         order = np.lexsort(keys)[:MAX_MOVES]
-        for at, (worker, waited_s) in enumerate(
-            zip(own[order].tolist(), idle_s[order].tolist(), strict=True)
-        ):
+        for worker, waited_s in zip(own[order].tolist(), idle_s[order].tolist(), strict=True):
             is_worth, held = self._are_worth(view, waited_s), self._held.item(worker)
             if bound := workers.leaves_for[worker]:
-                if is_worth[claim := placing.places_in(self.keys, bound).item()]:
-                    self._send(view, worker, claim)
+                if (is_worth & view.has_work_for(worker))[placing.places_in(self.keys, bound).item()]:
+                    self._send(view, worker, placing.places_in(self.keys, bound).item())
                 else:
                     workers.leaves_for[worker] = 0
                 continue
-            if workers.wants_peers[worker] and len(order) - at < MAX_PEERS:  # too few to begin anew
-                is_shared = (self._peers() > 0) & (self._servers >= MIN_WORKERS - 1) & view.is_ready
-                is_shared &= (self._loading_s >= state.load_s) & (view.left >= MIN_SHARED)
-                if (is_shared := is_shared & (view.priority >= view.priority[is_worth].max(initial=0))).any():
-                    is_worth = is_shared | self._lack_peers(view)
             if not is_worth.any():
                 return
+            is_worth &= view.has_work_for(worker)
             is_worth[held] &= workers.shuns_until[worker] < now
             if unfit := state.strikes.unfit.get(worker):
                 is_worth &= ~np.isin(view.head, list(unfit))
             if is_worth.any():
-                self._send(view, worker, self._first(view, where(is_worth)))
+                self._send(view, worker, self._first(view, where(is_worth), is_free=True))
 
     def _move_servers(self, view: _View) -> None:
         if self._now < self.state.began_at + MISSED_S:
@@ -259,7 +247,7 @@ class _Plan:
         for _ in range(MAX_MOVES):
             if not len(own := where(self._are_worth(view) & is_open.take(view.owner))):
                 return
-            if not (worker := self._donor(view, claim := self._first(view, own))):
+            if not (worker := self._donor(view, claim := self._first(view, own, is_free=False))):
                 is_open[view.owner[claim]] = False
                 continue
             held, slots = self._held[worker], self.state.workers.slots[worker]
@@ -275,17 +263,16 @@ class _Plan:
         own = view.workers.compress(
             self._serves.take(view.workers) & (self._held.take(view.workers) != claim)
         )
-        own = own.compress(self._counts.take(own))
+        own = own.compress((self._counts & view.have_work(np.full(workers.capacity, claim))).take(own))
         held, slots, holds = self._held.take(own), workers.slots.take(own), self._holds[view.owner[claim]]
         is_same, lead = view.owner.take(held) == view.owner[claim], view.priority[claim] - view.priority[held]
-        stayed_s = np.where(workers.is_cold.take(own), 0, self._now - workers.warm_at.take(own))
-        is_spare = (self._servers.take(held) > view.copies.take(held)) & (stayed_s > TENURE * state.load_s)
-        is_spare &= (lead == 0) & (self._servers[claim] == 0)
-        if self._lack_peers(view)[claim]:
-            is_spare = (lead == 0) & (stayed_s > TENURE * state.load_s)
-        is_spare &= self._servers.take(held) != self._peers().take(held)
+        stayed_s = self._stayed_s.take(own)
+        is_pressing = self._is_owed[claim] | (SMALLER * view.left[claim] <= view.left.take(held))
+        kept = np.maximum(view.copies.take(held), 2 - (is_pressing & (self._servers[claim] == 0)))
+        is_spare = (self._servers.take(held) > kept) & (stayed_s > TENURE * state.load_s)
+        is_spare &= (lead == 0) & (self._servers[claim] < min(view.servers[claim], 2))
         is_unfair = self._holds.take(view.owner.take(held)) - slots >= holds + slots
-        is_unfair |= (holds == 0) & (stayed_s > max(TENURE * (state.load_s + state.draw_s), MIN_TURN_S))
+        is_unfair |= (holds == 0) & (stayed_s > self._turn_s)
         if not len(at := where(np.where(is_same, (lead > 0) | is_spare, is_unfair))):
             return 0
         return int(own[at[np.lexsort((workers.busy[own[at]], -self._servers[held[at]], -lead[at]))[0]]])
@@ -299,10 +286,9 @@ class _Plan:
             workers.is_switching[worker], workers.next_job[worker] = True, view.head[claim]
         else:
             loads.give(self.state, worker, key, self._now)
-        self._holds[view.owner[claim]] += workers.slots[worker]
+        self._holds[view.owner[claim]] += workers.slots[worker] * ~self._is_owed[claim]
         self._slots[claim] += workers.slots[worker]
         self._servers[claim] += 1
-        self._wanting[claim] += workers.wants_peers[worker]
         self.moves += 1
 
 
@@ -311,7 +297,7 @@ def plan(state: State, supply: Array, now: float) -> float:
     jobs, workers = state.jobs, state.workers
     loads.note_starts(state, now)
     _give_up_late_loads(state, now)
-    workers.is_switching[:] = workers.shuns_until > now
+    workers.is_switching[:] = (workers.shuns_until > now) | workers.is_summoned
     workers.next_job[:] = workers.is_placed[:] = 0
     if not len(own := where((jobs.affinity > 0) & (jobs.left > 0))):
         workers.leaves_for[:] = 0

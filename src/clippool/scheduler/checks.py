@@ -2,6 +2,7 @@
 
 While there is other work, a suspect's own draws bring evidence for nothing. Otherwise its check begins as
 soon as a job that it could move has dealt its last rollout, and runs while that job's last draws do.
+A job with an affinity brings no such evidence. So three workers are *summoned* from their work to check it.
 """
 
 import math
@@ -36,6 +37,11 @@ FREE_DRAWS = 20  # for so many of a suspect's draws, a job waits for others to b
 
 def level(state: State) -> float:
     return CONVICTED + math.log(max(state.workers.count / USUAL_WORKERS, 1))
+
+
+def disputed(state: State) -> float:
+    """The most evidence that a dispute between two workers gives."""
+    return SUSPECTED + math.log(max(state.workers.count, 1)) + 1
 
 
 def are_suspects(state: State) -> Array:
@@ -99,6 +105,7 @@ class Checks:
     def hold(self, may_wait: Array, has_work: Array, now: float) -> Array:
         """By job: whether it must wait, if it has ended. It begins and ends checks."""
         suspects, is_held = where(are_suspects(self._state)).tolist(), np.zeros(len(may_wait), bool)
+        self._state.workers.is_summoned[:] = False
         for account in self._checks.keys() - suspects:
             self.end(account)
         for account in suspects:
@@ -128,6 +135,7 @@ class Checks:
         if is_local(scope):
             is_moved &= jobs.owner == state.eligibility.owners.get(owner_in(scope), -1)
         is_free = is_moved & has_work & (now < jobs.scored_at + FREE_DRAWS * workers.usual_s[worker])
+        is_free &= jobs.affinity == 0
         is_moved &= jobs.may_hedge
         if check := self._checks.get(account):
             job = state.job_rows.get(check.token, 0)
@@ -137,18 +145,36 @@ class Checks:
         is_early = (jobs.undealt == 0) & (jobs.max_running == NO_LIMIT) & (self._credit > MAX_CREDIT / 2)
         is_early &= ~jobs.is_over_budget
         is_fit = is_moved & (is_early | (jobs.left == 0))
-        if account not in self._checks and self._credit > 0 and (is_fit > is_free).any():
+        is_fit &= (jobs.affinity == 0) | (jobs.left == 0)
+        if check := self._checks.get(account):
+            self._summon(check.replays, state.job_rows[check.token], worker)
+        elif self._credit > 0 and (is_fit > is_free).any():
             job = where(is_fit)[jobs.size[is_fit].argmax()].item()
             spec, metric = jobs.spec[job], jobs.pages[job].tolist().index(page)
             exhibit = exhibit_of(
                 state, job, state.random.choice(spec.group_index()[placing.shards_for(state, job, worker)])
             )
             replays = Replays(exhibit, spec, jobs.terms[job].owner, metric, scope, False)
+            if self._summon(replays, job, worker):
+                return is_free | is_moved
             if len(replays.controls(state, job, worker)) >= CONTROLS:
                 way, token = ranks.WAYS[bet], jobs.token.item(job)
                 mild = ranks.TILTS.tolist().index(way * min(shift, MILD)) if abs(way) == 1 else None
                 self._checks[account] = _Check(replays, page, token, accounts.level.item(account), mild)
         return is_free | is_moved & (account in self._checks)
+
+    def _summon(self, replays: Replays, job: int, suspect: int) -> bool:
+        """Returns whether the check must wait until some of them have ended their draws."""
+        state, workers = self._state, self._state.workers
+        if not state.jobs.affinity[job] or state.jobs.stage[job] != ACTIVE:
+            return False
+        own = where(replays.witnesses(state, job, suspect))
+        if len(own) < CONTROLS:
+            return False
+        must_load = ~placing.are_held(state, own, job)
+        own = own.take(np.lexsort((workers.busy.take(own), ~workers.is_summoned.take(own), must_load)))
+        workers.is_summoned[own := np.append(own[:CONTROLS], suspect)] = True
+        return not placing.may_try(state, own, job).all()
 
     def _check(self, account: int, now: float) -> None:
         state, accounts, check = self._state, self._state.accounts, self._checks[account]
@@ -202,4 +228,5 @@ class Checks:
             accounts.credit(np.array([one]), np.array([page]), sums[one] - accounts.evidence[one, page])
             replays.won.pop(own if one == account else one, None)
         may_pay = replays.sets < MAX_SETS and self._credit > -MAX_CREDIT and not replays.unscored
+        may_pay &= not (self._state.jobs.affinity[job] and replays.tied >= MATCHED_SETS)  # others' work waits
         return may_pay and not is_cleared and not replays.matched >= MATCHED_SETS

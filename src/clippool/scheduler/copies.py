@@ -7,7 +7,7 @@ from clippool.scheduler import families as kin
 from clippool.scheduler import placing, runs
 from clippool.scheduler.columns import NO_ROWS, Array, are_first, grouped, ranks, totals, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import NO_SCORE, REPLICA
+from clippool.scheduler.tables import NO_SCORE, REPLICA, RESERVE
 from clippool.wire.work import MAX_BEAT_S
 
 ROUNDS, IDLE_ROUNDS = 16, 5  # of pairing seats with families at random: in all, and in a row with no fit
@@ -62,6 +62,7 @@ class Spread:
         counts = np.bincount(workers.kind[sound] * len(zones) + zone, minlength=len(matrix) * len(zones))
         counts = matrix.T @ counts.reshape(len(matrix), len(zones))
         self.workers = placing.count_holding(state, is_sound & ~are_missing(state))
+        self.is_sound = is_sound
         self.zones = np.count_nonzero(counts, 1).take(state.jobs.audience) * (state.jobs.copies > 1)
         self.zones = self.zones * ~placing.are_placed(state)  # theirs may all be in one
         self.copies = np.minimum(state.jobs.copies, np.maximum(self.workers, 1))
@@ -150,7 +151,14 @@ def _fit(state: State, own: Array, worker: Array, spread: Spread) -> Array:
     others, job, zone = state.families.workers[own], state.families.job[own], state.workers.zone
     count, is_near = np.count_nonzero(others, 1), (zone[others] == zone[worker, None]) & (others > 0)
     is_apart = ~(others == worker[:, None]).any(1) & ((count >= spread.zones[job]) | ~is_near.any(1))
-    return (is_apart | (count >= spread.workers[job])) & ~are_missing(state)[worker]
+    fits: Array = (is_apart | (count >= spread.workers[job])) & ~are_missing(state)[worker]
+    # A missing worker's stand-ins will probably count, so they are no work for one that has its half.
+    if (is_stand_in := state.families.purpose[own] == RESERVE).any():
+        lots, lot = state.lots, state.lots_of(job, state.families.group[own])
+        has_half = 2 * lots.count(lot, state.workers.tag[worker]) >= lots.rollouts.take(lot)
+        has_others = placing.count_able(state, spread.is_sound & ~are_missing(state))[job] > 1
+        fits &= ~(is_stand_in & has_half & has_others)
+    return fits
 
 
 def join(state: State, family: Array) -> Array:

@@ -5,12 +5,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from clippool.scheduler import copies, decks, ending, limits, loads, piles, placing, retries, runs
+from clippool.scheduler import copies, decks, ending, halves, limits, loads, piles, placing, retries, runs
 from clippool.scheduler.columns import NO_ROWS, Array, distinct, grouped, ranks, totals, where
 from clippool.scheduler.shares import Shares, apportion
 from clippool.scheduler.state import State
 from clippool.scheduler.stretch import BEHIND_S
-from clippool.scheduler.tables import ACTIVE, OPEN
+from clippool.scheduler.tables import ACTIVE, OPEN, QUEUED
 from clippool.wire.fleet import MAX_SEATS
 from clippool.wire.work import MAX_BEAT_S
 
@@ -69,6 +69,7 @@ class Dealer:
             has_slow = (workers.slowness > 1).any()
             runs.tend(state, sound_workers(state) > 0 if has_slow else np.zeros(jobs.capacity, bool), now)
         self._reruns = retries.due_reruns(state, now)
+        halves.review(state, are_sound(state), now)
         waiting = self._waiting(jobs.undealt - jobs.kept_back, now)
         self.supply = self.demand = np.maximum(np.minimum(waiting, limits.own_room(state)), 0)
         self.supply *= ~(are_stuck | jobs.is_out) & (jobs.rests_until <= now)
@@ -117,9 +118,14 @@ class Dealer:
         state, jobs, takers = self._state, self._state.jobs, where(room)
         takers = takers.compress(~state.workers.is_switching.take(takers))
         takers = takers.compress(state.workers.heard_at.take(takers) > now - MISSED_S - state.lag_s)
+        barred_from, barred = halves.barred(state)
+        if len(barred):  # copies are dealt best to all workers at once
+            is_dealt = are_wanted & (jobs.undealt > jobs.kept_back)
+            is_dealt[state.draws.job.take(self._reruns)] = True
+            barred_from, barred = (one.compress(is_dealt.take(barred_from)) for one in (barred_from, barred))
         pools = [
             (own, may_run, np.minimum(room[own], self._most_grants(own)))
-            for own, may_run in self._pools(takers, are_wanted)
+            for own, may_run in self._pools(takers, are_wanted, barred)
         ]
         withheld: Array | int = 0
         if state.limits.count and pools:
@@ -133,8 +139,8 @@ class Dealer:
                 supply = np.minimum(
                     supply, self._waiting(-((jobs.kept_back - jobs.undealt) // jobs.shard_cards), now)
                 )
-            if state.has_split_jobs:
-                supply = np.minimum(supply, piles.waiting(state, own[0], self._reruns, now))
+            if len(closed := barred_from.compress(barred == own[0])) or state.has_split_jobs:
+                supply = np.minimum(supply, piles.waiting(state, own[0], self._reruns, now, closed))
             if state.has_preempting_jobs:
                 supply = self._less_preempted(supply)
             if count := int(min(supply.sum(), seats.sum(), self._budget)):
@@ -153,27 +159,29 @@ class Dealer:
         left: Array = supply * (jobs.priority >= highest.take(jobs.owner))
         return left
 
-    def _pools(self, takers: Array, are_wanted: Array) -> Iterator[tuple[Array, Array]]:
-        """Workers that may run the same wanted jobs, and those jobs. Those with least choice come first."""
+    def _pools(self, takers: Array, are_wanted: Array, barred: Array) -> Iterator[tuple[Array, Array]]:
+        """Workers that may run the same wanted jobs, and those jobs. Those with least choice come first.
+
+        One that is `barred` from a job is alone in its pool, and comes last.
+        """
         state, unfit = self._state, self._state.strikes.unfit
         kinds, audiences, matrix = state.workers.kind, state.jobs.audience, state.eligibility.matrix
         wanted = np.bincount(audiences, are_wanted, matrix.shape[1]) > 0
-        pools, by_shard = (
-            defaultdict[tuple[bytes, frozenset[int], bool], list[Array]](list),
-            state.workers.runs_shards,
-        )
+        pools = defaultdict[tuple[bytes, frozenset[int], bool, int], list[Array]](list)
+        by_shard = state.workers.runs_shards
         is_placing = state.has_split_jobs or state.has_affinities
-        if unfit:
-            is_unfit = np.isin(takers, list(unfit))
-            for worker in takers[is_unfit].tolist():
-                pools[(matrix[kinds[worker]] & wanted).tobytes(), unfit[worker], by_shard[worker]].append(
-                    np.array([worker])
-                )
-            takers = takers[~is_unfit]
+        if unfit or len(barred):
+            is_odd, alone = np.isin(takers, [*unfit, *barred.tolist()]), set(barred.tolist())
+            for worker in takers[is_odd].tolist():
+                choice = (matrix[kinds[worker]] & wanted).tobytes(), unfit.get(worker, frozenset())
+                pools[*choice, by_shard[worker], worker * (worker in alone)].append(np.array([worker]))
+            takers = takers[~is_odd]
         for kind in distinct(own := kinds.take(takers)).tolist():
             alike = takers.compress(own == kind)
-            pools[(matrix[kind] & wanted).tobytes(), frozenset(), by_shard[alike[0]]].append(alike)
-        for pool in sorted(pools, key=lambda pool: (pool[0].count(1), -len(pool[1]), not pool[2])):
+            pools[(matrix[kind] & wanted).tobytes(), frozenset(), by_shard[alike[0]], 0].append(alike)
+        for pool in sorted(
+            pools, key=lambda pool: (pool[3] > 0, pool[0].count(1), -len(pool[1]), not pool[2])
+        ):
             may_run = np.frombuffer(pool[0], bool).take(audiences) & are_wanted
             may_run[list(pool[1])] = False
             own = np.concatenate(pools[pool])
@@ -238,6 +246,9 @@ class Dealer:
             new = rows[fresh] = draws.add(len(fresh))
             draws.job[new] = own = job.take(fresh)
             draws.rollout[new], draws.group[new] = decks.take(state, own, rank.take(fresh))
+        if len(rows) and not (is_kept := halves.admit(state, rows, worker, are_sound(state), now)).all():
+            self._put_back(rows.compress(~is_kept))
+            rows, worker, urgency = (one.compress(is_kept) for one in (rows, worker, urgency))
         if not len(rows):
             return
         if has_copies and is_by_shard:
@@ -255,6 +266,12 @@ class Dealer:
         if has_copies:
             copies.replicate(state, rows, spread)
 
+    def _put_back(self, rows: Array) -> None:
+        """These draws wait for other workers, as reruns do."""
+        self._state.draws.phase[rows], self._reruns = QUEUED, np.append(self._reruns, rows)
+        self._state.draws.queued.add(rows)
+        np.add.at(self.supply, self._state.draws.job.take(rows), 1)
+
     def _take_reruns(
         self, job: Array, rank: Array, worker: Array, rows: Array, now: float
     ) -> tuple[Array, Array]:
@@ -266,6 +283,8 @@ class Dealer:
         if state.has_split_jobs and len(worker):
             groups = state.draws.group.take(self._reruns.take(at))
             at = at.compress(placing.meet_needs(state, worker[0], queued.take(at), groups))
+        if len(worker) and worker.min() == worker.max():  # as a barred worker's pool is
+            at = at.compress(halves.may_take(state, self._reruns.take(at), worker[0]))
         at = grouped(at, queued.take(at))
         queued = queued.take(at)
         first = queued.searchsorted(job)
@@ -275,6 +294,7 @@ class Dealer:
             rows[again] = self._reruns[taken := at[first[again] + rank[again]]]
             self._reruns = np.delete(self._reruns, taken)
             has_others = placing.have_others(state, rows[again], worker[again], are_sound(state))
+            has_others &= ~halves.are_kept_back(state, rows[again])
             is_kept[again] = retries.may_run_on(state, rows[again], worker[again], has_others, now)
             # Only the workers of a later pool may be allowed it.
             passed = again[~is_kept[again]]

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.causes import Cause
-from clippool.scheduler import ending, pace, placing
+from clippool.scheduler import ending, halves, pace, placing
 from clippool.scheduler.columns import NO_ROWS, Array, ranks, totals, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.state import State
@@ -51,7 +51,9 @@ def recall(state: State, waiting: Array, supply: Array, now: float) -> None:
         idle = np.append(idle, placing.count_holding(state, by_worker))
         slots = slots * ~(workers.is_cold & workers.loads_first)
     idle -= np.bincount(queues[draws.job[asked]], minlength=len(idle))
-    may_move = (idle.take(queues) > 0) & (supply == 0)
+    barred_from, barred = halves.barred(state)
+    useless = by_worker.take(barred) * placing.are_held(state, barred, barred_from)
+    may_move = (idle.take(queues) > totals(barred_from, useless, jobs.capacity)) & (supply == 0)
     # A stale grant is recalled at once if its worker has more than it needs, and else after a draw's length.
     latest = now - STALE_LEADS * pace.lead_s(state) - STALE_S
     stale_at = np.where(is_sound, latest - pace.mean_s(state) * (busy <= workers.target), np.inf)

@@ -7,7 +7,7 @@ import numpy as np
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import IS_SHORT, Stage
-from clippool.scheduler import families, records, scores, seeding
+from clippool.scheduler import disputes, families, records, scores, seeding
 from clippool.scheduler import runs as shard_runs
 from clippool.scheduler.columns import NO_ROWS, Array, sizes_of, where
 from clippool.scheduler.state import State
@@ -29,6 +29,8 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
             is_short &= (written["trace_bytes"] > 0) & (draws.told.take(rows) == Happened.SCORED.value)
             written["suspect"] = IS_SHORT * is_short
         records.keep(state, rows, values := scores.values_of(given), written["cut_short"])
+        if state.has_affinities:
+            disputes.note(state, rows, values)
         is_alone = None
         if state.jobs.is_seeded.any():
             seeding.waive(state, draws.job.take(rows), written)
@@ -42,7 +44,10 @@ def deny(state: State, rows: Array, due_at: float | Array) -> Array:
     if not len(rows):
         return NO_ROWS
     state.journal.write(rows, Stage.DENIED)
-    return _rerun(state, rows, due_at)
+    is_charged = state.draws.is_charged.take(rows).compress(need_reruns(state, rows))
+    reruns = _rerun(state, rows, due_at)
+    state.draws.is_charged[reruns] = is_charged  # so a last try is still kept for a worker that has scored
+    return reruns
 
 
 def lose(
@@ -166,6 +171,7 @@ def _rerun(state: State, rows: Array, due_at: float | Array) -> Array:
     old = rows[is_needed := need_reruns(state, rows)]
     if state.families.count:
         families.pass_on(state, rows)
+    state.supply(old, -1)
     new = draws.add(len(old))
     for name in _INHERITED:
         column = getattr(draws, name)

@@ -211,9 +211,6 @@ def _credit(state: State, units: _Units, credited: Array, now: float) -> list[We
     won = ranks.winnings(block, scores, least, most, whose, len(keys))
     accounts.credit(keys >> 8, keys & 0xFF, won * (keys >> 8 > 0)[:, None, None])
     accounts.used_at[keys >> 8] = now
-    compared = state.workers.account.take(of["worker"].compress(credited > 0))
-    accounts.compared[:] += np.bincount(compared, minlength=accounts.capacity)
-    accounts.compared_at[compared] = now
     return [Weighed(credited, job, of["group"], int(units.size.sum()))]
 
 

@@ -4,8 +4,7 @@ A result cannot be changed, so a job whose rollouts have all ended is *held* whi
 
 - while a conviction is on its way to the job's replicas;
 - while one of its workers is a *suspect*. That one is then *checked*, as `checks` says;
-- while the fleet is new, or more of it looks wrong than chance explains, if other jobs bring more evidence;
-- while a worker that ran it alone, for its affinity, has yet to be compared with others, as `vetting` says.
+- while the fleet is new, or more of it looks wrong than chance explains, if other jobs bring more evidence.
 
 No job is held past half of its deadline.
 """
@@ -18,10 +17,19 @@ import numpy as np
 from clippool.model.fleet import Subject, Verdict
 from clippool.model.scopes import is_local, owner_in, team_in
 from clippool.model.spec import Spec
-from clippool.scheduler import evidence, hasty, placing, ranks, vetting
-from clippool.scheduler.checks import BUDGET, MIN_SHIFT, RECORD_UNITS, Checks, are_suspects, level, worker_of
+from clippool.scheduler import disputes, evidence, hasty, placing, ranks
+from clippool.scheduler.checks import (
+    BUDGET,
+    MIN_SHIFT,
+    RECORD_UNITS,
+    Checks,
+    are_suspects,
+    disputed,
+    level,
+    worker_of,
+)
 from clippool.scheduler.columns import Array, totals, where
-from clippool.scheduler.dealing import MISSED_S, are_present
+from clippool.scheduler.dealing import MISSED_S, are_present, sound_workers
 from clippool.scheduler.lengths import Running
 from clippool.scheduler.probation import FIRST_WAIT_S, Probation
 from clippool.scheduler.record_list import Part
@@ -146,6 +154,8 @@ class Judge:
         if (is_new := has_ended & (jobs.weighed != jobs.serial)).any():
             jobs.weighed[is_new] = jobs.serial[is_new]
             self._weigh(Part.of_jobs(is_new, jobs.size), now)
+            if state.has_affinities:
+                disputes.weigh(state, is_new & (sound_workers(state) >= MIN_WORKERS), disputed(state))
             hasty.name_unvouched(state, is_new)
         elif not is_reviewed and self._was_paused <= bool(self.found or self.pauses):
             return
@@ -156,9 +166,6 @@ class Judge:
         is_held = self.checks.hold(may_wait, has_work, now) | self._was_paused
         if (has_ended & has_work).any():
             is_held |= has_work & self._lack_evidence()
-        if is_reviewed or state.has_affinities:
-            vetting.review(state, now)
-            is_held |= vetting.are_waiting(state)
         if now < state.began_at + MISSED_S and np.count_nonzero(state.accounts.units) >= MIN_WORKERS:
             # An earlier leader may have held it, for workers that have yet to call.
             is_held |= jobs.was_begun & ((jobs.scored_at < state.began_at) | are_suspects(state).any())

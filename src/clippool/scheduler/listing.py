@@ -5,7 +5,7 @@ from operator import attrgetter
 import numpy as np
 
 from clippool.coding.placement import spread
-from clippool.scheduler import backups, copies, limits, placing, versions
+from clippool.scheduler import backups, census, copies, halves, limits, placing, versions
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.dealing import are_present
 from clippool.scheduler.silence import LEASE_S
@@ -58,4 +58,6 @@ def waiting_for(state: State, job: int, now: float) -> str | None:
         return awaited
     if jobs.is_out[job]:
         return "a rollout that succeeds: the latest ones have all failed, so it runs only trials"
+    if job in halves.barred(state)[0] and not census.have_started(state)[state.draws.job == job].any():
+        return "a second worker, since one has run half of it and another must check that"
     return limits.awaited(state, job, now) or backups.awaited(state, job, now)

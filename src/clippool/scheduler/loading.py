@@ -14,6 +14,7 @@ from clippool.scheduler import (
     backups,
     decks,
     goals,
+    halves,
     limits,
     piles,
     placing,
@@ -58,6 +59,7 @@ def add(state: State, loaded: Loaded, now: float) -> Described:
     jobs.ends_at[job] = now + jobs.deadline_s[job] - loaded.elapsed_s
     jobs.watched_s[job] = loaded.watched_s
     placing.describe(state, job, spec)
+    halves.begin(state, job)
     limits.describe(state, job, loaded)
     backups.describe(state, job, loaded)
     seeding.describe(state, job, loaded)
@@ -101,7 +103,8 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs.generation[job], jobs.unspared[job] = loaded.generation, 0
     jobs.size[job], jobs.per_shard[job] = spec.shards * per_shard, per_shard
     jobs.block_size[job] = -(-(spec.most_rollouts or 0) // per_shard)
-    jobs.metrics[job] = len(names) or 1
+    jobs.metrics[job], jobs.headline[job] = len(names) or 1, sorted(names).index(names[0]) if names else 0
+    jobs.pair[job] = jobs.pair_sums[job] = 0
     jobs.max_attempts[job], jobs.runs[job] = spec.max_attempts, 0
     state.workers.has_scored[:, job % JOB_MARKS] = False
     jobs.deadline_s[job] = max(spec.deadline_s, loaded.note.deadline_s)

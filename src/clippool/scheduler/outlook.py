@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from clippool.model.backlog import Backlog
 from clippool.model.views import RunningRollout
-from clippool.scheduler import census, limits, listing, pace, survival, vetting
+from clippool.scheduler import census, halves, limits, listing, pace, survival
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.endgame import MAX_SHIFT
@@ -43,8 +43,6 @@ def backlog(state: State, job: int, now: float) -> Backlog | None:
     if why := _why_blocked(state, job, now):
         return replace(found, doubt=why, is_blocked=True)
     try:
-        if vetting.may_have_to_wait(state, job):
-            raise _CannotTell("it may wait until its workers have been compared with others")
         dealt_s, tail_s, draw_s = _Forecast(state, job, now).times()
     except _CannotTell as doubt:
         return replace(found, draw_s=float(pace.mean_s(state)), doubt=f"Its time cannot be told: {doubt}.")
@@ -211,7 +209,9 @@ class _Forecast:
         if not key or (waiting == key).all():
             return self._slots, self._overlap
         # While other affinities wait for a worker, no more come to this one.
-        slots = float(workers.slots @ (self._are_able & (workers.affinity == key)))
+        is_serving, (barred_from, barred) = self._are_able & (workers.affinity == key), halves.barred(state)
+        is_serving[barred.compress(barred_from == job)] = False
+        slots = float(workers.slots @ is_serving)
         if not slots or np.isin(waiting, workers.affinity).all():
             raise _CannotTell("it depends on when workers load its affinity")
         return slots, self._overlap * (jobs.affinity == key)

@@ -7,8 +7,8 @@ else can.
 
 import numpy as np
 
-from clippool.scheduler import copies, placing
-from clippool.scheduler.columns import Array, distinct, ranks, totals, where
+from clippool.scheduler import copies, halves, placing
+from clippool.scheduler.columns import NO_ROWS, Array, distinct, ranks, totals, where
 from clippool.scheduler.decks import GROUP_SHIFT, ROLLOUT_BITS
 from clippool.scheduler.state import State
 from clippool.scheduler.tables import NO_LIMIT
@@ -30,11 +30,17 @@ def begin(state: State, job: int) -> None:
         piles.items[pile] = items.compress((needs == key).take(cards >> GROUP_SHIFT))
 
 
-def waiting(state: State, worker: int, reruns: Array, now: float) -> Array:
-    """By job: no more grants than this can go to workers like that one. Only a split job has such a limit."""
+def waiting(state: State, worker: int, reruns: Array, now: float, barred: Array = NO_ROWS) -> Array:
+    """By job: no more grants than this can go to workers like that one.
+
+    Only a split job has such a limit, and one of those from some lot of which that very worker is `barred`.
+    """
     draws, jobs, families, piles = state.draws, state.jobs, state.families, state.piles
     rows, job = _counted(state)
     is_met = state.eligibility.meet(state.workers.kind[worker], piles.needs.take(rows))
+    if len(barred):
+        is_met &= ~_are_barred(state, worker, job, rows)
+        reruns = reruns.compress(halves.may_take(state, reruns, worker))
     counts = totals(job, piles.open.take(rows) * is_met, jobs.capacity)
     counts = (-(-counts // jobs.shard_cards) if state.workers.runs_shards[worker] else counts) * jobs.copies
     job = draws.job.take(reruns)
@@ -43,7 +49,15 @@ def waiting(state: State, worker: int, reruns: Array, now: float) -> Array:
         job = families.job.take(due := copies.due_now(state, now))
         is_met = placing.meet_needs(state, worker, job, families.group.take(due))
         counts += totals(job, families.wanted.take(due) * is_met, jobs.capacity)
-    return np.where(jobs.is_split, counts, NO_LIMIT)
+    most = np.where(jobs.is_split, counts, NO_LIMIT)
+    most[barred] = counts.take(barred)
+    return most
+
+
+def _are_barred(state: State, worker: int, job: Array | int, rows: Array) -> Array:
+    lot = state.lots.first[job] + rows - state.piles.first[job]
+    flags: Array = state.lots.barred.take(lot) == state.workers.tag[worker]
+    return flags
 
 
 def _counted(state: State) -> tuple[Array, Array]:
@@ -54,6 +68,7 @@ def _counted(state: State) -> tuple[Array, Array]:
     for at in where(piles.kept_back.take(rows) != kept_back).tolist():
         pile = rows.item(at)
         piles.open[pile] = piles.items[pile].searchsorted(-kept_back.item(at) << PLACE_SHIFT)
+        piles.beyond[pile] = len(piles.items[pile]) - piles.open[pile]
     piles.kept_back[rows] = kept_back
     return rows, job
 
@@ -76,10 +91,11 @@ def _lay_out(state: State, worker: int, job: int, count: int) -> int:
         jobs.is_by_shard[job] = piles.is_by_shard[own] = True
         for pile in own.tolist():
             piles.items[pile] = _by_shard(piles.items[pile], jobs.per_shard.item(job))
-    own = own.compress(state.eligibility.meet(state.workers.kind[worker], piles.needs.take(own))).tolist()
+    is_met = state.eligibility.meet(state.workers.kind[worker], piles.needs.take(own))
+    own = own.compress(is_met & ~_are_barred(state, worker, job, own)).tolist()
     most = count * (jobs.shard_cards.item(job) if is_by_shard else 1)
     tops = [piles.items[pile][: min(piles.open.item(pile), most)] for pile in own]
-    if not len(items := np.sort(np.concatenate(tops))):
+    if not len(items := np.sort(np.concatenate([NO_ROWS, *tops]))):
         return 0
     if is_by_shard:
         count = len(places := distinct(items >> PLACE_SHIFT)[:count])

@@ -71,13 +71,18 @@ class Replays:
     _stalls_at: float = math.inf
 
     def controls(self, state: State, job: int, worker: int) -> Array:
-        """The sound workers of that job who can be witnesses against this one."""
+        """The witnesses that need leave no work for it."""
+        return where(self.witnesses(state, job, worker) & self._may_replay(state, job))
+
+    def witnesses(self, state: State, job: int, worker: int) -> Array:
+        """By worker: whether it is a sound one of that job, and can be a witness against this one."""
         workers, eligibility = state.workers, state.eligibility
         may_serve = np.array([may_testify(one.team, self.scope) for one in eligibility.traits])
         may_serve &= eligibility.matrix[:, state.jobs.audience[job]]
         flags = are_sound(state) & may_serve.take(workers.kind) & (workers.allowance == np.inf)
-        flags &= self._may_replay(state, job)
-        return where(flags & (workers.account != workers.account[worker]))
+        flags &= placing.meet_needs(state, slice(None), job, self.spec.group_index()[self.exhibit.shards[0]])
+        found: Array = flags & (workers.account != workers.account[worker])
+        return found
 
     def _may_replay(self, state: State, job: int) -> Array:
         """By worker: whether it meets the needs of the exhibit's group, and need leave no work for it."""

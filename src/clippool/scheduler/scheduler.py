@@ -14,6 +14,7 @@ which come less often as the fleet grows.
 | Frames, sessions and answers | `frames`, `sessions`, `hearing`, `answering` |
 | Taking up a job, and taking over its draws | `loading`, `adopting`, `matching` |
 | Who gets which rollout | `eligibility`, `versions`, `shares`, `decks`, `goals`, `dealing` |
+| How much of a job one worker may run | `lots`, `halves` |
 | Where a rollout belongs | `placing`, `piles`, `affinity`, `loads`, `preemption` |
 | How many run at once, and how often workers are heard | `pace`, `resting`, `limits`, `spending` |
 | Several draws of one rollout | `families`, `copies`, `backups` |
@@ -21,7 +22,8 @@ which come less often as the fleet grows.
 | How a draw ends | `settling`, `ending`, `retries`, `silence`, `hangs`, `endgame`, `overdue` |
 | The tests of workers | `lengths`, `slow`, `hasty`, `strikes`, `trials` |
 | What people are shown | `roster`, `census`, `listing`, `outlook` |
-| Wrong scores | `records`, `ranks`, `evidence`, `accounts`, `replays`, `checks`, `probation`, `judge` |
+| Wrong scores | `records`, `ranks`, `evidence`, `disputes`, `accounts` |
+| What follows from them | `replays`, `checks`, `probation`, `judge` |
 """
 
 import math
@@ -43,6 +45,7 @@ from clippool.scheduler import (
     census,
     endgame,
     goals,
+    halves,
     hasty,
     hearing,
     invariants,
@@ -256,6 +259,7 @@ class Scheduler:
 
     def _sweep(self, now: float) -> None:
         state, dealer = self._state, self._dealer
+        halves.time_others(state, now)
         if state.has_affinities and now >= self._plan_at:
             self._plan_at = affinity.plan(state, dealer.supply, now)
         waiting = endgame.waiting_grants(state)

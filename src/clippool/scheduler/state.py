@@ -12,6 +12,7 @@ from clippool.scheduler.drains import Drains
 from clippool.scheduler.eligibility import Eligibility
 from clippool.scheduler.interface import TURN_S
 from clippool.scheduler.journal import Journal
+from clippool.scheduler.lots import Lots, tag_of
 from clippool.scheduler.overdue import Overdue
 from clippool.scheduler.record_list import RecordList
 from clippool.scheduler.stretch import Stretch
@@ -51,11 +52,11 @@ class State:
         self.runs, self.reserved = RunTable(), Reserved()
         self.has_shard_workers = False  # or has ever had
         self.has_split_jobs = self.has_affinities = self.has_preempting_jobs = False  # likewise
-        self.piles = Piles()
+        self.piles, self.lots = Piles(), Lots()
         self.load_s = self.draw_s = 0.0  # the means of the latest loads, and of draws that followed them
         self.loads = self.warm_draws = 0  # how many those are
         self.overdue = Overdue(self.groups)
-        self.by_job = self.decks, self.names, self.groups, self.moments, self.shards, self.piles
+        self.by_job = self.decks, self.names, self.groups, self.moments, self.shards, self.piles, self.lots
         self.eligibility = Eligibility(self.jobs, self.workers)
         self.journal = Journal(self.draws, self.jobs, self.workers, leader_id)
         self.strikes, self.accounts = Strikes(), Accounts()
@@ -101,7 +102,7 @@ class State:
             workers = self.workers
             worker = self.worker_rows[key] = workers.add(1).item()
             workers.key[worker], workers.joined_at[worker] = key, now
-            workers.listened_s[worker] = self.listened_s
+            workers.listened_s[worker], workers.tag[worker] = self.listened_s, tag_of(runner.name)
             self.journal.runners[key], workers.runs_shards[worker] = runner, runner.runs_shards
             self.has_shard_workers |= runner.runs_shards
             self.seats.fit(workers.capacity)
@@ -131,6 +132,23 @@ class State:
         found: Array = self.groups.first.take(self.draws.job.take(rows)) + self.draws.group.take(rows)
         return found
 
+    def lots_of(self, job: Array, group: Array) -> Array:
+        found: Array = self.lots.first.take(job)
+        return (
+            found + self.groups.lot.take(self.groups.first.take(job) + group)
+            if self.has_split_jobs
+            else found
+        )
+
+    def lot_rows(self, rows: Array) -> Array:
+        """In `lots`, of these draws."""
+        return self.lots_of(self.draws.job.take(rows), self.draws.group.take(rows))
+
+    def supply(self, rows: Array, change: int) -> None:
+        """The workers of these draws now supply their rollouts, or no longer do."""
+        if len(rows):
+            self.lots.add(self.lot_rows(rows), self.workers.tag.take(self.draws.worker.take(rows)), change)
+
     def grant(self, rows: Array, workers: Array, now: float) -> None:
         draws = self.draws
         draws.phase[rows], draws.at[rows] = OPEN, now
@@ -140,6 +158,7 @@ class State:
         draws.owe(rows, Do.GRANT)
         draws.aged.add(rows)
         self.occupy(rows, workers)
+        self.supply(rows.compress(draws.family.take(rows) == 0), 1)
         self.journal.write(rows, Stage.GRANTED)
         self.use_permits(rows)
 

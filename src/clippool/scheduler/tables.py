@@ -111,7 +111,10 @@ class JobTable(Table):
     allowed = column(object, frozenset())  # the further versions that its team has allowed
     affinity = column(np.uint64)  # its key, or 0. See `placing`
     late_loads = column(np.uint8)  # of that, which were given up
+    pair = column(np.intp, 0, 2)  # the accounts of the first two workers to score in it. See `disputes`
+    pair_sums = column(np.float64, 0, 6)  # for each: the count, the sum and the squares of its scores
     is_split = column(bool)
+    has_busiest = column(bool)  # a worker has reached its half of some lot. See `halves`
     preempts = column(bool)
     owner = column(np.intp)
     priority = column(np.intp)
@@ -121,6 +124,7 @@ class JobTable(Table):
     per_shard = column(np.intp, 1)
     block_size = column(np.intp, 1)  # the most rollouts that one of those stands for, or 0 if unknown
     metrics = column(np.intp, 1)
+    headline = column(np.intp)  # the first metric's place among the sorted ones
     pages = column(np.int8, -1, MAX_METRICS)  # by sorted metric: its page of `accounts`, if it is judged
     max_running = column(np.intp)
     limits = column(np.intp, 0, MAX_JOB_LIMITS + 1)  # the rows of those that it names, and of its team's
@@ -198,20 +202,16 @@ class WorkerTable(Table):
     busy = column(np.intp)  # its draws that are
 
     zone = column(np.uint64)  # its key
+    tag = column(np.intp)  # of its name. See `lots`
 
     affinity = column(np.uint64)  # the key of that which it holds, or 0. See `affinity`
     fed_at = column(np.float64, -math.inf)  # when that last had work for it
     leaves_for = column(np.uint64)  # though it still has
     is_placed = column(bool)  # the last plan had work for it, so a trial must not make it load another
     is_switching = column(bool)
+    is_summoned = column(bool)  # for a check of a job with an affinity, so it is dealt nothing
     next_job = column(np.intp)  # for which it is
     shuns_until = column(np.float64, -math.inf)  # its affinity, whose load was given up
-    wants_peers = column(bool, True)  # these six are as in `vetting`
-    due_at = column(np.float64, math.inf)  # since when it has, while it had work
-    is_awaited = column(bool)  # by the jobs that it has run
-    shared = column(np.uint64)  # the last affinity at which it had peers
-    shared_at = column(np.float64, -math.inf)
-    tries = column(np.intp)  # how many it has shared since it was last compared
     loads_first = column(bool)  # these six are as in `loads`
     is_cold = column(bool)
     is_load_seen = column(bool)  # from its start
@@ -369,6 +369,7 @@ class Piles(Arena):
     items = column(object, None)
     is_by_shard = column(bool)  # so are those. A job that is read again may be so before its piles are
     open = column(np.intp)  # so many of those may be dealt,
+    beyond = column(np.intp)  # and so many may not,
     kept_back = column(np.intp)  # while this is the job's
 
 
@@ -382,6 +383,7 @@ class Groups(Arena):
     """By job, and then by group: how long its draws take."""
 
     needs = column(np.uint64)  # their key, or 0
+    lot = column(np.int16)  # its place among its job's
     timeout_s = column(np.float32)  # as declared, or 0
     finished = column(np.float32, 0, BINS)
     hazard = column(np.float32, 0, BINS)  # cumulative, up to the start of each bin

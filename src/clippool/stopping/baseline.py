@@ -14,6 +14,7 @@ from clippool.model.result import Result
 from clippool.model.samples import reducer_of
 from clippool.model.spec import Spec
 from clippool.model.submission import differences
+from clippool.pooling.one_worker import Parts
 from clippool.pooling.sides import Side
 from clippool.pooling.survey import ABSURD_N
 
@@ -21,6 +22,7 @@ from clippool.pooling.survey import ABSURD_N
 # zlib stream follows, which nodes of 0.5 ignore: `limit` and `unclipped` as floats, and `others` as bytes.
 # A third, which nodes before 0.8 ignore, has `by_shard`, `equal_groups` and `differing`, if any is set.
 # A fourth has `correction` as floats, if the baseline was corrected for age.
+# A fifth, which nodes before 0.17 ignore, has the columns of `parts`, if there are any.
 _ROW = np.dtype(
     [
         *((name, "<f8") for name in ("estimate", "size", "low", "high")),
@@ -28,6 +30,7 @@ _ROW = np.dtype(
         ("worker", "<u4"),
     ]
 )
+_PARTS = "<i8", "<u8", "<f8", "<f8"
 
 
 def check_baseline(spec: Spec, baseline: Job) -> Result:
@@ -73,17 +76,23 @@ def packed(side: Side) -> str:
     rows["worker"] = (np.unique(side.worker, return_inverse=True)[1] + 1) * (side.worker != 0)
     sizes = np.append(side.limit, side.unclipped * (side.unclipped > side.size)).astype("<f8")
     streams = [rows.tobytes(), sizes.tobytes() + side.others.tobytes()]
-    if side.by_shard or side.equal_groups or side.differing.any() or side.correction.any():
+    if side.by_shard or side.equal_groups or side.differing.any() or side.correction.any() or side.parts:
         streams.append(bytes([side.by_shard, side.equal_groups]) + side.differing.tobytes())
-    if side.correction.any():
+    if side.correction.any() or side.parts:
         streams.append(side.correction.astype("<f8").tobytes())
+    if side.parts:
+        streams.append(
+            b"".join(own.astype(kind).tobytes() for own, kind in zip(side.parts, _PARTS, strict=True))
+        )
     return base64.b64encode(b"".join(map(zlib.compress, streams))).decode()
 
 
 def is_read_alike(spec: Spec, baseline: Side) -> bool:
     """Whether the spec holds this side's readings, which it may not if an earlier release accepted it."""
     held, names = unpacked(spec), ("trusted", "others", "differing", "by_shard", "equal_groups")
-    return bool(held) and all(np.array_equal(getattr(held, at), getattr(baseline, at)) for at in names)
+    if not held or bool(held.parts) != bool(baseline.parts):
+        return False
+    return all(np.array_equal(getattr(held, at), getattr(baseline, at)) for at in names)
 
 
 def unpacked(spec: Spec) -> Side | None:
@@ -100,8 +109,11 @@ def unpacked(spec: Spec) -> Side | None:
         if packed_third := stream.unused_data:
             third = np.frombuffer((stream := zlib.decompressobj()).decompress(packed_third), bool)
             columns.update(by_shard=bool(third[0]), equal_groups=bool(third[1]), differing=third[2:])
+        if fourth := stream.unused_data:
+            columns["correction"] = np.frombuffer((stream := zlib.decompressobj()).decompress(fourth), "<f8")
         if stream.unused_data:
-            columns["correction"] = np.frombuffer(zlib.decompress(stream.unused_data), "<f8")
+            table = np.frombuffer(zlib.decompress(stream.unused_data), "<u8").reshape(len(_PARTS), -1)
+            columns["parts"] = Parts._make(own.view(kind) for own, kind in zip(table, _PARTS, strict=True))
         sizes = np.frombuffer(rest, "<f8", len(rows) + 1)
         limit, unclipped = float(sizes[0]), np.maximum(size, sizes[1:])
         others = np.frombuffer(rest, bool, offset=sizes.nbytes).reshape(-1, len(rows))

@@ -12,7 +12,7 @@ from clippool.model.coverage import metric_coverages, with_plan
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
-from clippool.pooling import arguments_of
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.interval import Interval
 from clippool.pooling.pairs import Paired, Pairs, Strata
@@ -98,6 +98,7 @@ class Look:
         baseline: Side | None,
         name_of: Callable[[int], str] = str,
         doubted: frozenset[str] = frozenset(),
+        version: int = ESTIMATOR_VERSION,
     ) -> None:
         if not spec.stop or not spec.first_range:
             raise ValueError("a look needs a goal and a range")
@@ -113,7 +114,7 @@ class Look:
             z,
             baseline,
         )
-        arguments = arguments_of(spec)
+        arguments = arguments_of(spec, version)
         group = arguments["group"] if spec.groups else np.zeros(spec.shards, np.int64)
         self._group, self._planned = group[shards], (planned := np.bincount(group))
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards

@@ -13,7 +13,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.model.stop import Stop
 from clippool.model.submission import differences
-from clippool.pooling import arguments_of
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of
 from clippool.pooling.sides import pool_sides
 from clippool.stopping.baseline import check_baseline, packed
 from clippool.stopping.look import Look, Scores
@@ -54,13 +54,14 @@ def pool_to_goal(
     name_of: Callable[[int], str],
     doubted: frozenset[str] = frozenset(),
     partial: Collection[int] = (),
+    version: int = ESTIMATOR_VERSION,
 ) -> Result:
     """At the first look that meets the goal, with `closed_by` "stopped", or else over the whole job.
 
     Reports past that look decide nothing but `unused`, so the result is the same whatever was in flight.
     Only the last look reads the `partial` shards, which have just their quicker rollouts.
     """
-    rule, looks, with_partial = Rule(spec, doubted), [], scores
+    rule, looks, with_partial = Rule(spec, doubted, version), [], scores
     if partial:
         scores = scores.where(~np.isin(scores.shard, list(partial)))
     for size in (*rule.readable(rule.place[scores.shard], spare=1), spec.shards):

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.spec import Spec
+from clippool.pooling.reports import ESTIMATOR_VERSION, ONE_WORKER_VERSION
 from clippool.pooling.sides import Side
 from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
@@ -26,7 +27,10 @@ class Advice(NamedTuple):
 class Rule:
     """Each answer follows from its arguments. Keep one for a job, to pool only the looks that change."""
 
-    def __init__(self, spec: Spec, doubted: frozenset[str] = frozenset()) -> None:
+    def __init__(
+        self, spec: Spec, doubted: frozenset[str] = frozenset(), version: int = ESTIMATOR_VERSION
+    ) -> None:
+        self._version = version  # of the estimator
         self.doubted = doubted  # workers, by their record. It may be changed between two calls
         self.spec, self.order, self.looks, self.z = spec, order_of(spec), looks_of(spec), z_of(spec)
         self.place = np.empty(spec.shards, np.int64)  # each shard's, in the order
@@ -75,12 +79,20 @@ class Rule:
         is_in[shards] = True
         own = scores.where(is_in[scores.shard])
         return Look(
-            self.spec, is_in.nonzero()[0], own, self.z * z_scale, self._baseline, name_of, self.doubted
+            self.spec,
+            is_in.nonzero()[0],
+            own,
+            self.z * z_scale,
+            self._baseline,
+            name_of,
+            self.doubted,
+            self._version,
         )
 
     @cached_property
     def _baseline(self) -> Side | None:
-        return unpacked(self.spec)
+        side = unpacked(self.spec)
+        return side._replace(parts=None) if side and self._version < ONE_WORKER_VERSION else side
 
     def _meets(self, size: int, shards: Ints, scores: Scores) -> bool:
         """Whether these of that look's shards meet the goal, were they all that it had planned."""

@@ -23,7 +23,7 @@ from clippool.model.rollouts import Layout
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.model.traces import Errors
-from clippool.pooling import arguments_of, pool_counted
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted, version_for
 from clippool.protocol.job.drawn_notes import cut_off_rollouts, failures_in, has_own_draws, with_draws
 from clippool.protocol.job.failures import untimed
 from clippool.protocol.job.job import counts_of, headline_column
@@ -86,7 +86,9 @@ def pool_reports(
     return _pooled(spec, Folds(spec, reports, STILL_RUNNING), failed, doubted)
 
 
-def _pooled(spec: Spec, folds: Folds, failed: Failed, doubted: frozenset[str]) -> Result:
+def _pooled(
+    spec: Spec, folds: Folds, failed: Failed, doubted: frozenset[str], version: int = ESTIMATOR_VERSION
+) -> Result:
     rows, name_of, provenance = folds.for_pooling(failed)
     values = rows["values"]
     if spec.metrics:
@@ -100,18 +102,19 @@ def _pooled(spec: Spec, folds: Folds, failed: Failed, doubted: frozenset[str]) -
         conflicting=_conflicting(folds.figures),
         doubted=doubted,
         provenance=provenance,
-        **arguments_of(spec),
+        **arguments_of(spec, version),
     )
 
 
 def _final_result(sealed: Sealed, folds: Folds, failed: Failed) -> Result | None:
     """A goal that these reports meet stops the job, whatever sealed it."""
     spec, reports, is_covered = sealed.entry.spec, sealed.reports, sealed.is_covered
+    version = version_for(sealed.entry.stored.format)
     if not spec.stop or not reports.rows:
-        return _pooled(spec, folds, failed, sealed.doubted) if is_covered else None
+        return _pooled(spec, folds, failed, sealed.doubted, version) if is_covered else None
     rows, name_of, provenance = folds.for_pooling(failed)
     result = pool_to_goal(
-        spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted, folds.partial
+        spec, Scores.of_rows(spec, rows, provenance), name_of, sealed.doubted, folds.partial, version
     )
     conflicting = ShardSet.of(_conflicting(reports) & result.counted)
     is_final = is_covered or result.closed_by == "stopped"

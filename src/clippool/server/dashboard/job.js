@@ -63,6 +63,7 @@ function workersCard(view, { result, progress }, { peek, barred, isKnown }) {
         ["convicted", "bad", result.convicted_workers, "Convicted on the evidence of many jobs:"],
         ["doubted", "warn", result.doubted_workers, "Counted, though unlike the rest in other jobs:"],
         ["unvouched", "warn", result.unvouched_workers, "Took more than its share of the job:"],
+        ["unchecked", "warn", result.unchecked_workers ?? [], "No other worker ran enough to check:"],
         ...Object.entries(result.task_code ?? {}).map(([code, names]) => [
           code,
           "warn",

@@ -1,0 +1,75 @@
+"""A scheduled job's intervals hold if any one of its workers is wrong, and are little wider if none is."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from benchmarks.one_worker import Case, intervals, pooled, scores_of
+from clippool.model.stop import Goal
+from clippool.pooling import ESTIMATOR_VERSION, version_for
+from clippool.stopping.baseline import packed, unpacked
+
+pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
+
+
+def held(kind, case, version=ESTIMATOR_VERSION, seeds=60):
+    found = (intervals(kind, case, seed, version) for seed in range(seeds))
+    return np.mean([low <= truth <= high for ends, truth in found for low, high in ends])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("kind", "case"),
+    [
+        ("jobs", Case(2, 50, 2, 0.9, 0.75)),
+        ("jobs", Case(3, 100, 1, 0.7, 0.5, is_by_shard=True)),
+        ("groups", Case(2, 400, 1, 0.9, 0.8)),
+        ("pairs", Case(2, 200, 1, 0.9, 0.6)),
+        ("goals", Case(2, 1000, 1, 0.9, 0.85)),
+    ],
+)
+def test_a_gap_too_small_to_prove_is_allowed_for(kind, case):
+    assert held(kind, case) >= 0.92 > held(kind, case, version=14)
+
+
+@pytest.mark.parametrize(("workers", "most"), [(2, 1.4), (3, 1.4), (20, 1.1)])
+def test_sound_workers_widen_it_little(workers, most):
+    def width(seed, version):
+        return np.ptp(intervals("jobs", Case(workers, 200), seed, version)[0])
+
+    assert 1 < np.median([width(seed, ESTIMATOR_VERSION) / width(seed, 14) for seed in range(41)]) < most
+
+
+@pytest.mark.parametrize(("others", "named"), [(0, ["a"]), (9, ["a"]), (10, []), (20, [])])
+def test_a_worker_with_over_three_quarters_is_named(others, named):
+    names = np.where(np.arange(40) < others, "b", "a").reshape(2, 20).T.tolist()
+    scores = scores_of(np.random.default_rng(0).integers(2, size=(20, 2)) * 1.0, names)
+    assert (pooled(Case(shards=20, rollouts=2).spec, scores)[0].unchecked_workers or []) == named
+
+
+def test_the_only_worker_that_has_what_a_group_needs_is_named():
+    spec = structs.replace(Case(shards=40, groups=4).spec, group_needs={"g0": ["gpu"]})
+    names = [["gpu" if shard < 10 else f"w{shard % 2}"] for shard in range(40)]
+    assert pooled(spec, scores_of(np.arange(40.0)[:, None] % 3 / 2, names))[0].unchecked_workers == ["gpu"]
+
+
+def test_groups_of_one_shard_still_check_each_other():
+    case = Case(2, 40, 10, keeps=0, groups=40, is_by_shard=True)
+    result = pooled(case.spec, case.run(np.random.default_rng(0)))[0]
+    assert result.interval[1] > 0.7 and not result.unchecked_workers
+
+
+def test_a_job_of_the_last_format_is_pooled_as_its_nodes_would():
+    scores, spec = (case := Case(2, 50, 2)).run(np.random.default_rng(0)), case.spec
+    old, side = pooled(spec, scores, version_for(14))
+    plain = pooled(structs.replace(spec, task=None, redundancy="none"), scores)[0]
+    assert old == structs.replace(plain, estimator_version=14) and not side.parts
+    assert pooled(spec, scores, version_for(15))[0].interval != old.interval
+
+
+def test_a_goal_keeps_who_ran_its_baseline():
+    side = pooled((case := Case(3, 50, 4)).spec, case.run(np.random.default_rng(0)))[1]
+    goal = Goal(baseline="old", margin=0.1, baseline_scores=packed(side))
+    assert all(map(np.array_equal, unpacked(replace(case, goal=goal).spec).parts, side.parts))

@@ -1,0 +1,63 @@
+"""Halves that disagree get a third worker, although a sweep's checkpoints each have only two."""
+
+import pytest
+
+from tests.scheduler.test_halves import fleet_with, supplied, sweep
+
+
+def counted(jobs, name):
+    return sum(supplied(job)[name] for job in jobs)
+
+
+def convicts(world):
+    return sorted(verdict.worker for verdict, _ in world.convictions)
+
+
+@pytest.mark.parametrize("broken", range(4))
+def test_a_broken_worker_spoils_no_result_of_a_sweep(broken):
+    world = fleet_with(4, lambda worker, _: worker != broken, seed=broken)
+    assert not counted(sweep(world), f"w{broken}") and convicts(world) == [f"w{broken}"]
+
+
+def test_one_that_fails_half_of_its_passes_is_found_by_its_second_job():
+    world = fleet_with(4, lambda worker, _: 1 if worker else 0.5)
+    assert counted(sweep(world, 10, 2, 100), "w0") <= 100 and convicts(world) == ["w0"]
+
+
+@pytest.mark.parametrize("broken", [{0, 2}, {3, 4}, {1, 5}])
+def test_two_broken_workers_of_six_get_no_sound_one_convicted(broken):
+    world = fleet_with(6, lambda worker, _: worker not in broken)
+    sweep(world, 12, 2, 50)
+    assert convicts(world) == [f"w{one}" for one in sorted(broken)]
+
+
+def test_a_broken_worker_that_joins_late_is_found_by_its_second_small_job():
+    world = fleet_with(3, lambda worker, _: worker < 3)
+    world.after(25, world.join, 8)
+    assert counted(sweep(world, 12, 4, 20), "w3") <= 20 and convicts(world) == ["w3"]
+
+
+def test_a_worker_that_breaks_in_a_long_sweep_is_found_in_it():
+    world = fleet_with(4, lambda worker, seconds: worker > 0 or seconds < 60, slots=4)
+    world.load_s = lambda *_: 1
+    jobs = sweep(world, 40, 1, 40)
+    assert convicts(world) == ["w0"] and not counted(jobs[-24:], "w0")
+
+
+def test_tiny_checkpoints_add_up_to_a_conviction():
+    world = fleet_with(4, lambda worker, _: worker > 0)
+    jobs = sweep(world, 24, 1, 5)
+    assert convicts(world) == ["w0"] and not counted(jobs[-8:], "w0")
+
+
+def test_of_two_workers_neither_is_suspected_and_no_job_waits():
+    world = fleet_with(2, lambda worker, _: worker > 0)
+    began, jobs = world.now, sweep(world, 4)
+    assert len(world.loads) == 8 and jobs[0].over_at - began < 15 and world.rollouts == 400
+    assert {one.standing for one in world.scheduler.statuses(world.now)} <= {"new", "good"}
+
+
+def test_sound_workers_load_each_checkpoint_twice_and_replay_nothing():
+    world = fleet_with(4)
+    sweep(world, 16)
+    assert len(world.loads) <= 2 * 16 + 2 and world.rollouts == 1600
