@@ -7,7 +7,7 @@ import math
 import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from typing import Any
 
 import lm_eval
@@ -18,7 +18,7 @@ from lm_eval.defaults import DEFAULT_OTHER_SEED, DEFAULT_RANDOM_SEED
 from lm_eval.evaluator_utils import get_sample_size
 from lm_eval.tasks import TaskManager
 
-from clippool.model import datasets
+from clippool.model import checkpoint, datasets
 from clippool.model.errors import Invalid
 from clippool.model.placing import as_affinity
 from clippool.model.preparing import Preparing, setting_up
@@ -30,6 +30,19 @@ DEFAULT_DEADLINE_S = 7 * 86_400
 FEWSHOT_SEED = 1234
 # None of these changes a score. The harness's cache of prompts ignores which documents they were made for.
 _FIXED = {"cache_requests": False, "rewrite_requests_cache": False, "log_samples": True, "bootstrap_iters": 0}
+_PROMPTS = "prompts"  # in `params`: a hash of these fields of each task's configuration
+_OF_PROMPTS = (
+    *("description", "doc_to_text", "doc_to_target", "doc_to_choice", "gen_prefix", "output_type"),
+    *(
+        "target_delimiter",
+        "fewshot_delimiter",
+        "num_fewshot",
+        "generation_kwargs",
+        "filter_list",
+        "metric_list",
+    ),
+)
+MAX_KNOWN_JOBS = 1000
 
 Scores = dict[str, float | None]
 
@@ -67,6 +80,9 @@ class ShardFunction(Preparing):
         # As on the harness's command line and in `simple_evaluate`, though not in `evaluate`.
         self._options = {"fewshot_as_multiturn": bool(options.get("apply_chat_template"))} | options | _FIXED
         self._loaded: dict[str, Any] = {}
+        self._files = ""  # the digest of the loaded checkpoint, if it is local
+        self._files_for = lru_cache(MAX_KNOWN_JOBS)(lambda job, model: checkpoint.digest_of(model))
+        self._prompts = ""  # once the tasks are loaded
         folders = getattr(task_manager, "include_path", None) or ()
         self.code_folders = folders if isinstance(folders, list | tuple) else [folders]  # for the fingerprint
         self._group: Any = None  # if the task is one, once it is loaded
@@ -82,6 +98,8 @@ class ShardFunction(Preparing):
                 setattr(task, split, partial(lambda documents: documents, task.eval_docs))
                 if type(task).doc_iterator is ConfigurableTask.doc_iterator:
                     task.doc_iterator = partial(_documents_of, task)
+        configs = [[getattr(task.config, name, None) for name in _OF_PROMPTS] for task in tasks.values()]
+        self._prompts = datasets.digest_of([json.dumps(configs, sort_keys=True, default=_name_of)])
         for task in tasks.values():
             if self._fewshot is not None and task.config.num_fewshot != 0:  # as in the harness, 0 stays
                 task.set_config("num_fewshot", self._fewshot)
@@ -131,28 +149,40 @@ class ShardFunction(Preparing):
         groups: dict[str, list[int]] = {}
         for shard, (name, _) in enumerate(self._shards):
             groups.setdefault(name, []).append(shard)
-        params = {"model": model, **self._setup, datasets.PARAM: self._datasets}
+        params = {"model": model, **self._setup, datasets.PARAM: self._datasets, _PROMPTS: self._prompts}
+        if files := checkpoint.digest_of(model):
+            params[checkpoint.PARAM] = files
+        metrics, are_tasks_equal = self._weighed_alike()
         if len(firsts := {task._filters[0].name for task in self._tasks.values()}) == 1:
             params[FIRST_FILTER] = firsts.pop()
         fields = {
             "shards": len(self._shards),
             "rollouts_per_shard" if len(sizes) == 1 else "max_rollouts_per_shard": max(sizes),
             "deadline_s": DEFAULT_DEADLINE_S,
-            "metrics": {
-                name: {"value_range": (0, 1)} if self._is_accuracy(name) else {} for name in self._metrics
-            },
+            "metrics": {name: {"value_range": (0, 1)} if self._is_accuracy(name) else {} for name in metrics},
             "shard_names": [f"{name}/{documents[0]}" for name, documents in self._shards],
             "params": params,
-            "affinity": as_affinity(model),
+            "affinity": as_affinity(f"{model}@{files}" if files else model),
         }
-        if len(sizes) == 1 and max(sizes) > 1 and not all(map(self._is_accuracy, self._metrics)):
+        if len(sizes) == 1 and max(sizes) > 1 and not all(map(self._is_accuracy, metrics)):
             fields["weighting"] = "shards"  # or else a shard with a large score would weigh less
         if len(groups) > 1:
             fields["groups"] = groups
-            ways = getattr(self._group, "aggregate_metric_list", None) or ()
-            if any(one.metric == self._metrics[0] and not one.weight_by_size for one in ways):
+            if are_tasks_equal:
                 fields["equal_groups"] = True
         return fields
+
+    def _weighed_alike(self) -> tuple[list[str], bool]:
+        """The job's metrics, and whether all tasks weigh the same. A job has one way for all metrics."""
+        ways = getattr(self._group, "aggregate_metric_list", None) or ()
+        by_size = {one.metric: bool(one.weight_by_size) for one in ways}
+        first = next((by_size[name] for name in self._metrics if name in by_size), True)
+        metrics = [name for name in self._metrics if by_size.get(name, first) == first]
+        if len(metrics) < len(self._asked):
+            raise Invalid(
+                f"{self._name} weighs its tasks in another way for {metrics}: give those their own job"
+            )
+        return metrics, not first
 
     def _is_accuracy(self, metric: str) -> bool:
         """Whether the harness itself scores it as 0 or 1. A task's own code may give any score any name."""
@@ -166,23 +196,37 @@ class ShardFunction(Preparing):
     def is_ready(self, params: dict[str, Any]) -> bool:
         if self._loaded:
             self._check(params)
-        return params["model"] in self._loaded
+        return params["model"] in self._loaded and self._files in (
+            "",
+            params.get(checkpoint.PARAM) or self._files,
+        )
 
     def _check(self, params: dict[str, Any]) -> None:
         if others := {key: own for key, own in self._setup.items() if params.get(key) != own}:
             raise RuntimeError(f"this worker differs from the job: it has {others}")
         if datasets.PARAM in params and params[datasets.PARAM] != self._datasets:
             raise RuntimeError(f"this worker differs from the job: its {self._name} has other documents")
+        if params.get(_PROMPTS, self._prompts) != self._prompts:
+            raise RuntimeError(
+                f"this worker differs from the job: its {self._name} has other prompts or metrics"
+            )
 
     def prepare(self, params: dict[str, Any]) -> None:
         self._check(params)
-        if (model := params["model"]) not in self._loaded:
+        if not self.is_ready(params):
+            files = checkpoint.digest_of(model := params["model"])
+            checkpoint.check(model, params.get(checkpoint.PARAM), files)
             self._loaded.clear()  # first, since two may not fit in memory
             gc.collect()
-            self._loaded[model] = self._load_model(model)
+            loaded = self._load_model(model)
+            checkpoint.check(model, files, checkpoint.digest_of(model))  # it may have been saved meanwhile
+            self._loaded[model], self._files = loaded, files
 
     def __call__(self, shard: Shard) -> list[Scores]:
-        self.prepare(shard.params)
+        # A job that was submitted far from its checkpoint names the files that it first finds here.
+        files = shard.params.get(checkpoint.PARAM) or self._files_for(shard.job, shard.params["model"])
+        with setting_up():
+            self.prepare(shard.params | {checkpoint.PARAM: files})
         (name, documents), metrics = self._shards[shard.index], self._metrics
         (task := self._tasks[name]).set_fewshot_seed(FEWSHOT_SEED + shard.index)
         loaded: Any = {"tasks": {name: task}}
@@ -206,6 +250,11 @@ def _documents_of(task: Any, *, samples: list[int] | None = None, **options: Any
     if not samples or options.get("world_size", 1) > 1:
         return type(task).doc_iterator(task, samples=samples, **options)
     return enumerate(task.eval_docs[at] for at in samples)
+
+
+def _name_of(value: Any) -> str:
+    """A function's code is in the worker's version."""
+    return getattr(value, "__name__", type(value).__name__)
 
 
 def _score_of(value: Any) -> float | None:

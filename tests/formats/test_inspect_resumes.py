@@ -46,14 +46,22 @@ def make(picture="AAAA", hint="a", note="a", partial="P", **arguments):
 
 
 @pytest.mark.parametrize(
-    "other", [{"picture": "BBBB"}, {"hint": "b"}, {"partial": "N"}, {"max_retries": 5}, {"eos_token": "!"}]
+    "other",
+    [
+        {"picture": "BBBB"},
+        {"hint": "b"},
+        {"note": "b"},
+        {"partial": "N"},
+        {"max_retries": 5},
+        {"eos_token": "!"},
+    ],
 )
 def test_only_the_same_run_carries_on(options, client, name, other):
     failing.add(3)
     clippool.inspect.run(make(), name, client=client, max_samples=1, **options)
     with pytest.raises(clippool.Conflict, match="differs in params"):
         clippool.inspect.run(make(**other), name, client=client, **options)
-    job = clippool.inspect.run(make(note="b", hf_token="two"), name, client=client, **options)
+    job = clippool.inspect.run(make(hf_token="two"), name, client=client, **options)
     assert job.result(timeout=60).estimate == 1
 
 

@@ -112,7 +112,8 @@ def test_a_task_that_is_made_again_runs_the_samples_that_it_was_made_with():
         samples = [Sample("the same", metadata={"folder": (folder := next(folders))}), Sample("another")]
         return Task(samples, solver=doing(lambda _: asyncio.sleep(0)), scorer=grader(grade))
 
-    folders, shards = itertools.count(), clippool.inspect.ShardFunction(make, **options())
+    folders = map("/tmp/folder{}".format, itertools.count())
+    shards = clippool.inspect.ShardFunction(make, **options())
     assert asyncio.run(once_ready(planned(make))) == {"grader": 1}
     assert shards(clippool.Shard("job", 0, 0, shards.spec(MODEL)["params"], (0,))) == [1]
 

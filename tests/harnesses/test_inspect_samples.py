@@ -1,11 +1,16 @@
 """A job's samples stay the same, whoever runs them and however the job grew."""
 
 import asyncio
+import itertools
+from functools import partial
 
 import inspect_ai
+import numpy as np
 import pytest
-from inspect_ai.dataset import Sample
-from inspect_ai.scorer import includes, model_graded_qa
+from inspect_ai.dataset import MemoryDataset, Sample
+from inspect_ai.model import modelapi
+from inspect_ai.model._providers.mockllm import MockLLM
+from inspect_ai.scorer import Score, accuracy, includes, model_graded_qa, scorer, stderr
 from inspect_ai.solver import prompt_template
 
 import clippool.inspect
@@ -59,8 +64,8 @@ def test_the_inputs_hold_a_templates_file_and_metadata_that_only_begins_like_a_p
         (tmp_path / file).write_text(text)
         (tmp_path / "grader.txt").write_text(graded_by)
         samples = [Sample("question", target="output", metadata={"about": about})]
-        scorer = model_graded_qa(str(tmp_path / "grader.txt"))
-        task = inspect_ai.Task(samples, solver=prompt_template(str(tmp_path / file)), scorer=scorer)
+        grader = model_graded_qa(str(tmp_path / "grader.txt"))
+        task = inspect_ai.Task(samples, solver=prompt_template(str(tmp_path / file)), scorer=grader)
         return Plan(task, Rules(), {"model": MODEL}).fingerprints()["inputs"]
 
     text = "{about} {prompt}"
@@ -128,3 +133,80 @@ def test_a_run_is_not_resumed_with_another_time_out_for_its_tools(run, name):
     with pytest.raises(Conflict, match="other time-outs"):
         run(with_a_tool(600), name, close="hold")
     run(with_a_tool(60), name, close="hold").cancel()
+
+
+def plan_of(*samples, model=MODEL, **options):
+    return Plan(inspect_ai.Task(list(samples), scorer=includes()), Rules(), {"model": model} | options)
+
+
+def test_every_field_of_a_sample_is_in_a_fingerprint_but_no_path_is(tmp_path):
+    def contents(**fields):
+        return plan_of(Sample("question", target="output", **fields)).fingerprints()["contents"]
+
+    def with_file(name, text):
+        (tmp_path / name).write_text(text)
+        return contents(files={"test.py": str(tmp_path / name)})
+
+    tests = "f() == 1", "f() == 2", {"max_limit": 1}, {"max_limit": 2}, {1, 2}, np.ones(1), np.zeros(1)
+    found = [contents(metadata={"test": test}) for test in tests]
+    found += (
+        contents(),
+        contents(setup="true"),
+        contents(files={"a": "b"}),
+        with_file("a", "1"),
+        with_file("a", "2"),
+    )
+    assert len(set(found)) == len(found) and with_file("b", "2") == found[-1]
+    assert contents(metadata={"folder": "/tmp/a"}) == contents(metadata={"folder": "/tmp/b"})
+
+
+def test_a_worker_refuses_an_answer_key_that_has_changed_since_it_first_read_it(tmp_path):
+    def make():
+        return inspect_ai.Task([Sample("question", choices=["a", "b"], target=key)], scorer=includes())
+
+    key, function = "A", clippool.inspect.RolloutFunction(make, log_dir=str(tmp_path))
+    params, key = function.spec(MODEL)["params"], "B"
+    with pytest.raises(RuntimeError, match="other right answers"):
+        asyncio.run(once_ready(function, params=params))
+
+
+@modelapi("saved")
+def saved():
+    return MockLLM
+
+
+def test_a_worker_loads_only_the_checkpoint_that_was_there_at_the_submit(tmp_path):
+    def spec(weights):
+        (folder / "model.safetensors").write_text(weights)
+        (folder / "train.log").write_text(weights + str(next(lines)))
+        return function.spec(f"saved/{folder}")
+
+    (folder := tmp_path / "latest").mkdir()
+    lines, function = itertools.count(), clippool.inspect.RolloutFunction(quiz, log_dir=str(tmp_path))
+    first, same, later = spec("1"), spec("1"), spec("2")
+    assert first == same and first["affinity"] != later["affinity"]
+    with pytest.raises(RuntimeError, match="has other files"):
+        asyncio.run(once_ready(function, params=first["params"]))
+    assert asyncio.run(once_ready(function, params=later["params"])) == {"includes": 0}
+
+
+def clustered(sizes, seed=0, score=lambda state: int(state.sample_id.endswith("-0")), **options):
+    @scorer(metrics=[accuracy(), stderr(cluster="passage")])
+    def graded():
+        async def grade(state, target):
+            return Score(value=score(state))
+
+        return grade
+
+    ids = [(at, f"{at}-{one}") for at, size in enumerate(sizes) for one in range(size)]
+    (dataset := MemoryDataset([Sample(id, id=id, metadata={"passage": at}) for at, id in ids])).shuffle(seed)
+    return inspect_ai.Task(dataset, scorer=graded(), **options)
+
+
+def test_a_clusters_rollouts_are_the_same_samples_however_its_dataset_was_shuffled(tmp_path):
+    functions = [
+        clippool.inspect.RolloutFunction(partial(clustered, [4] * 3, seed), log_dir=str(tmp_path))
+        for seed in range(3)
+    ]
+    params = functions[0].spec(MODEL)["params"]
+    assert [asyncio.run(once_ready(one, params=params)) for one in functions] == [{"graded": 1}] * 3

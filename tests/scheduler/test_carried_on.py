@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.causes import Cause
-from clippool.model.draws import DRAW, WAIVES, WITHDRAWN, Draws, Runner, Stage
+from clippool.model.draws import DRAW, WAIVES, WITHDRAWN, Draws, Runner, Stage, merged
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
@@ -18,6 +18,7 @@ from clippool.model.summaries import Blocks, summed
 from clippool.protocol.consensus.inheriting import as_proved
 from clippool.protocol.consensus.taking_over import taken_over
 from clippool.protocol.reports.drawn import drawn_of
+from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.draws.voiding import void_rows
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.values import RedoDecision, Reports
@@ -166,3 +167,27 @@ def test_a_leader_runs_the_blocks_that_have_no_saved_rollout():
 
 def rollouts_in(job):
     return folded(job.spec, Reports(draws=job.draws())).array["values"][:, 0, 2].sum()
+
+
+@pytest.mark.parametrize("changes", [{"rollouts_per_shard": 8, "top_ups": 2}, {"shards": 30}])
+def test_a_top_ups_inherited_rollouts_stay_beside_its_own_summaries(changes):
+    """Its function gives one score more than it has seeds."""
+
+    def ran(spec, row, scores):
+        one = summed([[score] for score in scores], 1, 1)
+        rows = np.zeros(2, DRAW)
+        rows["runner"], rows["rollout"] = RUNNERS[0].key, [row, spec.most_rollouts + row]
+        rows["stage"], rows["cut_short"], rows["trace_bytes"] = Stage.SCORED, True, len(one.trace)
+        columns = rows.tobytes(), np.array(one.scores * 2).tobytes(), one.trace.encode() * 2
+        return Draws(*columns, {RUNNERS[0].key: RUNNERS[0]})
+
+    first = Spec(2, 60, rollouts_per_shard=2, task="t:run", seed=1)
+    second = replace(first, rollouts_per_shard=5, top_ups=1)
+    draws = merged(ran(first, 0, [0.1]), ran(first, 1, [0.2, 0.3]))
+    taken = taken_over(second, Reports(draws=draws), Reports(), old=first).reports
+    counted = replace(with_sent_packed(Layout.of(second), taken), draws=ran(second, 3, [0.4, 1.0]))
+    third = replace(second, **changes)
+    taken = taken_over(third, counted, Reports(), old=second).reports
+    reports = folded(third, replace(taken, draws=merged(taken.draws))).array  # in order, as a table has them
+    scores = [0.1, 0.2, 0.3, 0.4, 1.0]
+    assert reports["values"][:, 0] == pytest.approx(np.array([[0.4, 5 / np.var(scores, ddof=1), 5]] * 2))

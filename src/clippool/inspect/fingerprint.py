@@ -5,23 +5,33 @@ import json
 import os
 import re
 from contextlib import suppress
+from dataclasses import fields as fields_of
+from dataclasses import is_dataclass
+from datetime import date
+from decimal import Decimal
+from enum import Enum
+from fractions import Fraction
 from inspect import getclosurevars, isfunction
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from inspect_ai._util.answer import answer_character
 from inspect_ai._util.registry import has_registry_params, registry_params
 from inspect_ai.dataset import Sample
+from pydantic import BaseModel
 
 from clippool.formats.readers import inspect_tasks
 from clippool.formats.readers.inspect_metrics import Log
 from clippool.formats.readers.settings import telling
+from clippool.model import checkpoint
 
 MEDIA_BYTES = 2**16  # of each file, with its size, tell it from the others
 
 _SIGNED_QUERY = re.compile(r"\?.*(sig|signature|token|expires)=.*", re.IGNORECASE)
 _MAX_WRAPPERS = 4
 _LIMITS = "_limit", "max_messages"
+_IN_OTHER_HASHES = "id", "input", "choices", "target"
 
 
 def digest(value: Any) -> str:
@@ -31,7 +41,7 @@ def digest(value: Any) -> str:
 
 
 def of_samples(samples: dict[str, Sample]) -> str:
-    """Of each id's question. Metadata often has paths or times, so it counts only if questions repeat."""
+    """Of each id's question. Metadata counts only if questions repeat."""
 
     def question(sample: Sample) -> str:
         text = sample.input if isinstance(sample.input, str) else [one.text for one in sample.input]
@@ -51,12 +61,15 @@ def of_answers(samples: dict[str, Sample]) -> str:
     texts = {inspect_tasks.input_text(one.model_dump(include={"input"})["input"]) for one in samples.values()}
 
     def answer(sample: Sample) -> list[Any]:
-        targets = [sample.target] if isinstance(sample.target, str) else sample.target
-        by_letter = {answer_character(at): choice for at, choice in enumerate(sample.choices or ())}
-        right = sorted(by_letter.get(letter.upper(), letter) for letter in targets)
-        return [right, media_of(sample) if len(texts) < len(samples) else []]
+        return [right_choices(sample), media_of(sample) if len(texts) < len(samples) else []]
 
     return digest({id: digest(answer(sample)) for id, sample in samples.items()})
+
+
+def right_choices(sample: Sample) -> list[str]:
+    targets = [sample.target] if isinstance(sample.target, str) else sample.target
+    by_letter = {answer_character(at): choice for at, choice in enumerate(sample.choices or ())}
+    return sorted(by_letter.get(letter.upper(), letter) for letter in targets)
 
 
 def of_inputs(samples: dict[str, Sample], in_prompts: set[str], templates: list[str]) -> str:
@@ -68,6 +81,62 @@ def of_inputs(samples: dict[str, Sample], in_prompts: set[str], templates: list[
 
     by_id = {id: digest(shown(sample)) for id, sample in samples.items()}
     return digest([by_id, templates] if templates else by_id)
+
+
+def of_contents(samples: dict[str, Sample], *, reads_files: bool = True) -> str:
+    """Of every field of each id's sample that the hashes above leave out."""
+    return digest({id: contents_of(sample, reads_files) for id, sample in samples.items()})
+
+
+def contents_of(sample: Sample, reads_files: bool = True) -> str:
+    fields = {name: value for name, value in sample if value and name not in _IN_OTHER_HASHES}
+    roles = [] if isinstance(sample.input, str) else [one.role for one in sample.input]
+    paths = [*(sample.files or {}).values(), sample.setup or ""] if reads_files else []
+    return digest([_plain(fields), roles, [content for path in paths for content in _contents_under(path)]])
+
+
+def _plain(value: Any) -> Any:
+    """The same in every process, and on every machine. So a path counts for nothing."""
+    if isinstance(value, BaseModel):
+        value = without_message_ids(dict(value))
+    if isinstance(value, str):
+        return None if _is_path(value) else value
+    if isinstance(value, dict):
+        return {str(key): _plain(one) for key, one in value.items()}
+    if isinstance(value, set | frozenset):
+        return sorted(map(digest, map(_plain, value)))
+    if isinstance(value, list | tuple):
+        return list(map(_plain, value))
+    if isinstance(value, bytes | date | Decimal | Enum | Fraction | re.Pattern):
+        return repr(value)
+    if is_dataclass(value) and not isinstance(value, type):
+        return _plain({one.name: getattr(value, one.name) for one in fields_of(value)})
+    return _plain(value.tolist()) if isinstance(value, np.ndarray | np.generic) else value
+
+
+def _contents_under(path: str) -> list[Any]:
+    """None, if it is a text or a URL."""
+    found = sorted(map(str, Path(path).rglob("*"))) if os.path.isdir(path) else [path]
+    return [_content_of(one) for one in found if _is_readable(one) and "__pycache__" not in one]
+
+
+def addresses(header: Log) -> list[Any]:
+    """Of its models, as far as `settings` lacks them. A provider may read any from the environment."""
+    own = header["eval"]
+    roles = {
+        role: one if type(one) is list else [one] for role, one in (own.get("model_roles") or {}).items()
+    }
+    models = [one for role in sorted(roles) for one in roles[role] if type(one) is dict]
+    return [
+        (own.get("model_args") or {}).get("port"),
+        [[one.get("base_url"), (one.get("args") or {}).get("port")] for one in models],
+        {key: url for key, url in os.environ.items() if key.endswith("_BASE_URL") and url},
+    ]
+
+
+def of_checkpoint(model: str, model_args: dict[str, Any] | None) -> str:
+    """Of the local files that a model loads, or ""."""
+    return checkpoint.digest_of(model.partition("/")[2], (model_args or {}).get("model_path"))
 
 
 def templates_in_files(value: Any) -> list[str]:

@@ -19,6 +19,7 @@ from inspect_ai.model import GenerateConfig, get_model
 from clippool.analysis.asked import PARAM as QUESTIONS
 from clippool.formats import Rules
 from clippool.formats.readers.inspect_scores import Scores
+from clippool.inspect import fingerprint
 from clippool.inspect.epochs import Epoch, Run, first_error, raise_for
 from clippool.inspect.evaluating import Stamp, evaluate
 from clippool.inspect.feeding import Feeder
@@ -27,6 +28,7 @@ from clippool.inspect.models import Models
 from clippool.inspect.plan import DIFFERENCES, FINGERPRINTS, NO_SELECTION, Plan
 from clippool.inspect.submitting import sweep
 from clippool.inspect.turns import Turns, one_of
+from clippool.model import checkpoint
 from clippool.model.errors import Invalid, NotReady
 from clippool.model.placing import as_affinity
 from clippool.model.preparing import PREPARING_RETRY_S, Loader, Patience, Preparing, setting_up, with_loader
@@ -72,6 +74,7 @@ class _Suite(Preparing):
         self.options.pop("task_args", None)
         self._tasks: dict[str, tuple[Maker, Plan]] = {}  # `cached_property` would wait for a load that hangs
         self._models = Models()
+        self._files: dict[str, str] = {}  # the digest of each loaded model's checkpoint
 
     @property
     def tasks(self) -> dict[str, tuple[Maker, Plan]]:
@@ -95,6 +98,9 @@ class _Suite(Preparing):
         if not (self._tasks and self._named(params.get("task"))[0].has(_model_key(params))):
             return False
         self.plan_of(params)  # another job of the same model may have other samples
+        checkpoint.check(
+            params["model"], params.get(checkpoint.PARAM), self._files.get(_model_key(params), "")
+        )
         return True
 
     def prepare(self, params: dict[str, Any]) -> None:
@@ -111,7 +117,17 @@ class _Suite(Preparing):
 
     def _load(self, params: dict[str, Any]) -> None:
         self.plan_of(params)
+        key, files = _model_key(params), self._files_of(params)
+        checkpoint.check(params["model"], params.get(checkpoint.PARAM) or self._files.get(key), files)
         self.task_of(params)
+        checkpoint.check(params["model"], files, self._files_of(params))  # it may have been saved meanwhile
+        self._files.setdefault(key, files)
+
+    def _files_of(self, params: dict[str, Any]) -> str:
+        """Of the local checkpoint that the job's model loads, or ""."""
+        options = self._of_model | params.get("model_options", {})
+        is_served = _SERVED.match(params["model"]) or "model_base_url" in options
+        return "" if is_served else fingerprint.of_checkpoint(params["model"], options.get("model_args"))
 
     def _make_room_for(self, params: dict[str, Any]) -> None:
         """Call it only on the thread that runs the rollouts."""
@@ -123,6 +139,7 @@ class _Suite(Preparing):
     def _forget(self, key: str) -> None:
         for maker, _ in self._tasks.values():
             maker.forget(key)
+        self._files.pop(key, None)
 
     def _named(self, name: str | None) -> tuple[Maker, Plan]:
         if name is None and len(self.tasks) == 1:
@@ -162,13 +179,16 @@ class _Suite(Preparing):
         params |= plan.questions()
         params |= {"task": task} if len(self.tasks) > 1 else {}
         params |= {"model_options": options} if options else {}
+        if (files := self._files_of(params)) and (not old_params or checkpoint.PARAM in old_params):
+            params[checkpoint.PARAM] = files
         if old_params:
             self.plan_of(old_params)
             of_run = {key: value for key, value in params.items() if key not in (*FINGERPRINTS, QUESTIONS)}
             params = old_params | of_run | plan.added_to(old_params)
         fields = plan.spec(epochs) | {"params": params}
         if not _SERVED.match(model) and "model_base_url" not in self._of_model | options:
-            fields["affinity"] = as_affinity(_model_key(params) if options else model)
+            name = _model_key(params) if options else model
+            fields["affinity"] = as_affinity(f"{name}@{files}" if checkpoint.PARAM in params else name)
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
 
@@ -181,11 +201,12 @@ class _Suite(Preparing):
         }
 
     def plan_of(self, params: dict[str, Any]) -> Plan:
-        _, plan = self._named(params.get("task"))
+        maker, plan = self._named(params.get("task"))
         has_other_reducer = (params.get("reducer") or plan.reducer) != plan.reducer
-        if others := [*plan.other_samples(params), *["reducer"] * has_other_reducer]:
+        changed = sorted(filter(params.get, maker.changed_for(_model_key(params))))
+        if others := [*plan.other_samples(params), *["reducer"] * has_other_reducer, *changed]:
             raise RuntimeError(f"this worker has {DIFFERENCES[others[0]]}")
-        return plan
+        return plan.for_job(params)
 
     def task_of(self, params: dict[str, Any], ids: Sequence[str] = ()) -> Task:
         """A copy with only these samples, and the job's model and options."""
@@ -196,6 +217,7 @@ class _Suite(Preparing):
         model = get_model(params["model"], config=config, base_url=base_url, **arguments)
         self._models.note_load(key := _model_key(params), model)
         task = plan.with_only(maker.task_for(model, key), ids)
+        self.plan_of(params)  # the task has been made again, perhaps from other data
         samples = [maker.as_made_for(key, sample) for sample in task.dataset]
         task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
         task.model, task.config = model, task.config.merge(config)
@@ -294,7 +316,7 @@ class _Rollouts(_Suite):
         with setting_up():
             maker, plan = self._named(one.params.get("task"))
             _check_runs_singly(maker, plan)
-            runs = plan.runs_of(one.shard, one.index)  # all of one sample
+            runs = plan.for_job(one.params).runs_of(one.shard, one.index)  # all of one sample
             sample = maker.as_made_for(_model_key(one.params), plan.samples[runs[0][0]])
             numbers = [number for _, number in runs]
             # Inspect reads the pictures of a task's own samples, and leaves it to whoever adds one later.

@@ -179,6 +179,7 @@ def _has_coverage(job: Job) -> bool:
 def _run_job(task: Task, plan: Plan, client: Client, handle: JobHandle, options: dict[str, Any]) -> None:
     if (state := handle.status()).status != "running":
         return
+    plan = plan.for_job(state.spec.params)
     if _has_coverage(state):  # the rest may be mostly broken, and would abort every run
         options = options | {"fail_on_error": False}
     ended, is_aborted = set[int](), False

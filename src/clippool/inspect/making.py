@@ -45,7 +45,8 @@ class Maker:
         self.task = self._made_with(model := _AnyModel(mock.api, mock.config))
         self._holds_model = model.is_asked_for
         self._samples = _by_question(self.task)  # in their order before a plan shuffles them
-        self._by_model: dict[str, tuple[Task, dict[object, Sample]]] = {}  # with its samples by id
+        self._hashes = {question: _hashes_of(some) for question, some in self._samples.items()}
+        self._by_model: dict[str, tuple[Task, dict[object, Sample], set[str]]] = {}  # with its samples by id
 
     def has(self, key: str) -> bool:
         return key in self._by_model
@@ -61,8 +62,16 @@ class Maker:
                 for first, in_place in zip(firsts, samples.get(question, ()), strict=False):
                     own[first.id] = by_id.get(first.id, in_place).model_copy(update={"id": first.id})
             task.dataset = self.task.dataset  # whose samples have ids
-            self._by_model[key] = task, own
+            pairs = (
+                (_hashes_of(samples[one]), self._hashes[one]) for one in samples.keys() & self._hashes.keys()
+            )
+            changed = {name for now, first in pairs for name in first if now[name] != first[name]}
+            self._by_model[key] = task, own, changed
         return self._by_model[key][0]
+
+    def changed_for(self, key: str) -> set[str]:
+        """The fingerprints that do not hold for this model's samples, as after an edit of their file."""
+        return self._by_model[key][2] if self.has(key) else set()
 
     def forget(self, key: str) -> None:
         self._by_model.pop(key, None)
@@ -87,6 +96,15 @@ def _by_question(task: Task) -> dict[str, list[Sample]]:
     for sample in task.dataset:
         found.setdefault(fingerprint.of_samples({"": sample}), []).append(sample)
     return found
+
+
+def _hashes_of(samples: list[Sample]) -> dict[str, list[str]]:
+    parts: dict[str, Callable[[Sample], object]] = {
+        "answers": fingerprint.right_choices,
+        "inputs": fingerprint.media_of,
+        "contents": fingerprint.contents_of,
+    }
+    return {name: sorted(fingerprint.digest(part(one)) for one in samples) for name, part in parts.items()}
 
 
 def _counts(samples: dict[str, list[Sample]]) -> dict[str, int]:

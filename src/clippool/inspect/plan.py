@@ -6,6 +6,7 @@ import re
 import tempfile
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
+from functools import cached_property
 from typing import Any
 
 import inspect_ai
@@ -29,16 +30,22 @@ from clippool.formats.running.fitting import numbered_suites
 from clippool.formats.running.questions import asked_in
 from clippool.inspect import fingerprint
 from clippool.inspect.epochs import Epoch, Run, reduced, with_scores
+from clippool.model import checkpoint
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.samples import ADDED
 
 DEFAULT_DEADLINE_S = 7 * 86_400
 NO_SELECTION: dict[str, Any] = dict.fromkeys(("limit", "sample_id", "sample_shuffle"))  # a plan applies these
-FINGERPRINTS = "samples", "answers", "inputs"
+ORDER = "cluster_order"  # a job that lacks it takes a cluster's samples as its dataset has them
+FINGERPRINTS = "samples", "answers", "inputs", "contents", ORDER
 DIFFERENCES = {
     ADDED: "other samples among those that were added to an earlier job's",
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
     "answers": "other right answers or pictures under these ids",
+    "contents": "other metadata, files or sandboxes under these ids",
+    ORDER: "other clusters",
+    "addresses": "another address for one of its models",
+    checkpoint.PARAM: "other files in its model's folder",
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
     "solver": "other arguments for a solver",
     "reducer": "another way to reduce a sample's epochs",
@@ -80,6 +87,7 @@ class Plan:
         reducer_options = {k: v for k, v in registry_params(reducer).items() if k != "k"} if reducer else {}
         plan = fingerprint.without_message_ids(log.plan.model_dump(mode="json"))
         self.settings = fingerprint.digest(fingerprint.settings(self.header, plan, reducer_options))
+        self.addresses = fingerprint.digest(fingerprint.addresses(self.header))
         # A task's retries may be further tries at the answer.
         retries = {key: value for key, value in log.eval.task_args.items() if key.endswith("retries")}
         self.options = fingerprint.digest([retries, fingerprint.captured(reducer) if reducer_options else {}])
@@ -109,11 +117,20 @@ class Plan:
         shards = self.reports.rollouts.shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
         self._fingerprints: dict[int, dict[str, str]] = {}
-        self._without_files: dict[int, str] = {}  # `inputs`, by the number of shards
+        self._without_files: dict[int, dict[str, str]] = {}
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
         self.is_uneven = len(set(map(len, self.members))) > 1
+
+    def for_job(self, params: Any) -> "Plan":
+        """A dataset may shuffle itself, so a cluster's rollouts follow its samples' ids."""
+        return self._by_id if type(params) is dict and params.get(ORDER) else self
+
+    @cached_property
+    def _by_id(self) -> "Plan":
+        (plan := copy.copy(self)).members = list(map(sorted, self.members))
+        return plan
 
     def fingerprints(self, known: Any = None) -> dict[str, str]:
         """Each is "SHARDS:HASH", of as many shards as `known` is. A job that carries on may have more."""
@@ -124,7 +141,8 @@ class Plan:
                 "samples": f"{shards}:{fingerprint.of_samples(samples)}",
                 "answers": f"{shards}:{fingerprint.of_answers(samples)}",
                 "inputs": f"{shards}:{fingerprint.of_inputs(samples, self._in_prompts, self._templates)}",
-            }
+                "contents": f"{shards}:{fingerprint.of_contents(samples)}",
+            } | ({ORDER: f"{shards}:ids"} if any(ids[1:] for ids in self.members[:shards]) else {})
         return self._fingerprints[shards]
 
     def other_samples(self, known: dict[str, Any]) -> dict[str, Any]:
@@ -132,19 +150,22 @@ class Plan:
         others = {
             key: known[key]
             for key in FINGERPRINTS
-            if known.get(key) and self.fingerprints(known[key])[key] != known[key]
+            if known.get(key)
+            and self.fingerprints(known[key]).get(key) != known[key]
+            and self._lacking_files(known[key]).get(key) != known[key]
         }
-        if "inputs" in others and others["inputs"] == self._inputs_without_files(others["inputs"]):
-            del others["inputs"]
         if isinstance(added := known.get(ADDED), dict) and self.other_samples(added):
             others[ADDED] = added
         return others
 
-    def _inputs_without_files(self, known: Any) -> str:
-        """As a program finds them that lacks the templates' files, which only its workers may have."""
+    def _lacking_files(self, known: Any) -> dict[str, str]:
+        """As a program finds them that lacks the files of templates and samples, which its workers have."""
         if (shards := self._shards_of(known)) not in self._without_files:
-            digest = fingerprint.of_inputs(self._samples_of(shards), self._inline, [])
-            self._without_files[shards] = f"{shards}:{digest}"
+            samples = self._samples_of(shards)
+            self._without_files[shards] = {
+                "inputs": f"{shards}:{fingerprint.of_inputs(samples, self._inline, [])}",
+                "contents": f"{shards}:{fingerprint.of_contents(samples, reads_files=False)}",
+            }
         return self._without_files[shards]
 
     def added_to(self, known: dict[str, Any]) -> dict[str, Any]:
@@ -250,6 +271,8 @@ class Plan:
             "options": self.options,
             "limits": self.limits,
             "timeouts": self.timeouts,
+            "addresses": self.addresses,
+            checkpoint.PARAM: fingerprint.of_checkpoint(self.model, self.header["eval"].get("model_args")),
         }
         if type(known) is not dict or known.get("model") != self.model:
             return {"model": self.model, **self.fingerprints(), **run, **self.questions()}

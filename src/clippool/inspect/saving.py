@@ -26,6 +26,7 @@ class Outcome(NamedTuple):
     lost: tuple[LostDraw, ...] = ()
     uri: str = ""
     seconds: float | None = None
+    worker: str = ""  # if an earlier run saved it
 
 
 def is_enough(coverage: float, needed: float) -> bool:
@@ -79,7 +80,7 @@ class Saver:
         for one in table:
             given = one.scores if isinstance(one.scores, dict) else {}
             scores = {name: score for name, score in given.items() if score is not None}
-            self._saved.setdefault(one.shard, {})[one.rollout] = Outcome(scores, one.lost)
+            self._saved.setdefault(one.shard, {})[one.rollout] = Outcome(scores, one.lost, worker=one.worker)
 
     def start(self, place: Place, earlier: tuple[LostDraw, ...]) -> bool:
         """Record the coming draw as lost, until its scores say otherwise. False if the job has no use for it.
@@ -118,7 +119,7 @@ class Saver:
         self._reporter.fail(self.job.id, shard, error)
 
     def save(self, place: Place, outcome: Outcome) -> None:
-        (shard, rollout), (scores, lost, uri, seconds) = place, outcome
+        (shard, rollout), (scores, lost, uri, seconds, _) = place, outcome
         if self.takes_singles:
             self._reporter.report_rollout(
                 self.job.id, shard, rollout, scores or None, uri, seconds,
@@ -140,7 +141,10 @@ class Saver:
             lost = [RETRIED]
         scores = [dict.fromkeys(self._plan.rules.metrics) | one.scores for one in outcomes]
         told = lost if self._takes_lost else None
-        self._reporter.report_scores(self.job.id, shard, scores, generation=self._generation, lost=told)
+        others = sorted({one.worker for one in outcomes} - {""})
+        self._reporter.report_scores(
+            self.job.id, shard, scores, generation=self._generation, lost=told, others=others or None
+        )
 
     def settle(self) -> None:
         """Wait for the answers, and save what is held if the shards that have run then have the coverage."""
