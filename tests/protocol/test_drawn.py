@@ -10,6 +10,7 @@ from clippool.analysis.evaluation import Evaluation
 from clippool.model.causes import Cause
 from clippool.model.draws import Runner, Stage
 from clippool.model.job import Failure
+from clippool.model.note import Note
 from clippool.model.provenance import LostDraw
 from clippool.model.spec import Spec
 from clippool.model.stop import Goal
@@ -107,6 +108,12 @@ def test_a_result_says_why_shards_failed_what_ran_and_with_which_code():
     assert (result.failures, result.failed_shards) == ([Failure(1, "KeyError: 'x'", "b", 1)], 1)
     assert (result.redrawn, result.task_code) == ({"error": 1}, {"1": ["a"], "2": ["b"]})
     assert result.rollouts_run == 6
+
+
+def test_the_fingerprints_of_release_0_15_are_no_versions_though_a_leader_has_granted_draws():
+    sealed = sealed_of(SPEC, table([still_open(1, 9.0)]), "cancelled")
+    closed = conclude(sealed._replace(note=Note(task_code={"of 0.15": ["a"]})), 5)
+    assert not closed.job.result.task_versions
 
 
 def test_draws_go_on_from_the_cells_that_a_job_took_over():

@@ -180,12 +180,14 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, stored = sealed.entry, sealed.note, sealed.reports.for_folding()
     folds = Folds(entry.spec, stored)
     reports, partial, failures = folds.figures, folds.partial, []
-    if is_led := bool(entry.spec.task) and has_own_draws(stored.draws):
+    has_versions = bool(entry.versions)  # 0.15's fingerprints are none
+    if entry.spec.task and has_own_draws(stored.draws):
         are_lacking = np.ones(entry.spec.shards, bool)
         are_lacking[reports.array["shard"]], are_lacking[list(partial)] = False, True
         are_lacking[cut_off_rollouts(stored.draws) // (per_shard := Layout.of(entry.spec).per_shard)] = True
         failures = failures_in(stored.draws, per_shard, are_lacking)
-        note = with_draws(note, stored.draws, failures, folds.runners())
+        note = with_draws(note, stored.draws, failures, runners := folds.runners())
+        has_versions |= any(one.version for one in runners)
         if folds.has_summaries:
             note = replace(
                 note, rollouts_run={**note.rollouts_run, -1: further_runs(entry.spec, stored.draws)}
@@ -205,7 +207,6 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     if status == "incomplete" and sealed.cause not in ("deadline", "budget") and not sealed.is_covered:
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = pooled or _without_figures(entry.spec, reports)
-    has_versions = note.task_code and (is_led or entry.versions)  # 0.15's fingerprints are none
     has_given_up = sealed.cause == "all_shards" and entry.spec.task and result.missing
     result = replace(
         result,
@@ -217,7 +218,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
         redone=redone(sealed.redos),
         partial=partial,
         task_code=note.task_code if len(note.task_code) > 1 else {},
-        task_versions=sorted(note.task_code) if has_versions else msgspec.UNSET,
+        task_versions=sorted(note.task_code) if has_versions and note.task_code else msgspec.UNSET,
         convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
         unvouched_workers=note.unvouched_workers,
         errors=errors or msgspec.UNSET,
