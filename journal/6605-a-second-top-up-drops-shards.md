@@ -1,6 +1,6 @@
 # A second top-up drops shards that have a summary
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0.
 
 ## How it showed
 
@@ -11,4 +11,6 @@ One top-up from 2 to 8 kept them all. An earlier test had seen this twice, with 
 
 After the first top-up, a shard has inherited sent rows and a leader's summary. `Jobs._take_over` packs the sent rows, so `with_whole_reports` counts too few rows to call the shard complete. `reblocked` then drops it.
 
-[A test](../tests/known_issues/test_summed_rows.py) is expected to fail.
+## The fix
+
+`reblocked` folds a shard from its rows, the sent ones included, and [drops no unfinished shard](6200-a-larger-from-job-dropped-saved-rollouts.md). The tests are in `tests/scheduler/test_carried_on.py`.

@@ -2,15 +2,8 @@
 
 import itertools
 
-from msgspec.structs import replace
-
 from clippool.model import limits
 from clippool.model.causes import Cause
-from clippool.model.rollouts import Layout
-from clippool.protocol.consensus.taking_over import taken_over
-from clippool.protocol.reports.draws.sent import merged_draws, with_sent_packed
-from clippool.protocol.reports.fold import folded
-from clippool.protocol.reports.values import Reports
 from clippool.wire.fleet import Happened
 from clippool.worker.messages import Ended
 from tests.known_issues.test_bounds import known
@@ -81,22 +74,3 @@ def test_a_job_of_blocks_starts_no_rollout_after_its_budget_is_spent(monkeypatch
     begun = world.rollouts
     world.run(30)
     assert world.rollouts == begun
-
-
-@known("packed inherited rollouts are not counted, so the shard is taken for unfinished, and dropped")
-def test_a_second_top_up_keeps_a_shard_that_has_inherited_rollouts_and_a_summary():
-    def ran(seeds):
-        world = of_lists([1], lambda *_: (1.0, 0.1), lambda _: seeds + 1)
-        job = world.submit(1, seeds)
-        world.finish()
-        return job
-
-    first, second = ran(2), ran(4)
-    old = replace(second.spec, from_job=first.id, top_ups=1)
-    inherited = taken_over(old, Reports(draws=first.draws()), Reports(), old=first.spec).reports.draws
-    stored = Reports(draws=merged_draws(inherited, second.draws().between(3, 4)))
-    if folded(old, stored).array["values"][0, 0, 2] != 5:
-        raise RuntimeError("the first top-up should have five scores")
-    spec = replace(old, rollouts_per_shard=8, top_ups=2)
-    counted = replace(with_sent_packed(Layout.of(old), stored), stamps=b"")  # as `Jobs._take_over` does
-    assert taken_over(spec, counted, Reports(), old=old).shards == 5 / 8

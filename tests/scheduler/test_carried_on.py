@@ -18,10 +18,11 @@ from clippool.model.summaries import Blocks, summed
 from clippool.protocol.consensus.inheriting import as_proved
 from clippool.protocol.consensus.taking_over import taken_over
 from clippool.protocol.reports.drawn import drawn_of
-from clippool.protocol.reports.draws.sent import with_sent_packed
+from clippool.protocol.reports.draws.sent import merged_draws, with_sent_packed
 from clippool.protocol.reports.draws.voiding import void_rows
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.values import RedoDecision, Reports
+from tests.scheduler.agents import Agents
 from tests.scheduler.test_resumed import resume
 from tests.scheduler.test_summaries import begin, result_of, small_tables  # noqa: F401
 
@@ -191,3 +192,25 @@ def test_a_top_ups_inherited_rollouts_stay_beside_its_own_summaries(changes):
     reports = folded(third, replace(taken, draws=merged(taken.draws))).array  # in order, as a table has them
     scores = [0.1, 0.2, 0.3, 0.4, 1.0]
     assert reports["values"][:, 0] == pytest.approx(np.array([[0.4, 5 / np.var(scores, ddof=1), 5]] * 2))
+
+
+def test_a_second_top_up_keeps_a_shard_that_has_inherited_rollouts_and_a_summary():
+    def ran(seeds):
+        class Longer(Agents):
+            def size_of(self, _brief, _shard):
+                return seeds + 1
+
+        world = Longer([1], "list", lambda *_: (1.0, 0.1), turn_s=0.05)
+        world.audit = lambda: None
+        job = world.submit(1, seeds)
+        world.finish()
+        return job
+
+    first, second = ran(2), ran(4)
+    old = replace(second.spec, from_job=first.id, top_ups=1)
+    inherited = taken_over(old, Reports(draws=first.draws()), Reports(), old=first.spec).reports.draws
+    stored = Reports(draws=merged_draws(inherited, second.draws().between(3, 4)))
+    assert folded(old, stored).array["values"][0, 0, 2] == 5
+    spec = replace(old, rollouts_per_shard=8, top_ups=2)
+    counted = replace(with_sent_packed(Layout.of(old), stored), stamps=b"")  # as `Jobs._take_over` does
+    assert taken_over(spec, counted, Reports(), old=old).shards == 5 / 8

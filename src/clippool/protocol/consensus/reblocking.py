@@ -18,7 +18,7 @@ from clippool.model.spec import Spec
 from clippool.model.summaries import Blocks
 from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.drawn_cells import as_cells
-from clippool.protocol.reports.draws.sent import only
+from clippool.protocol.reports.draws.sent import as_rows, merged_draws, only
 from clippool.protocol.reports.fold import folded, with_own_keys
 from clippool.protocol.reports.singles import Flags, Ranges, shards_of_cells
 from clippool.protocol.reports.summed import (
@@ -52,7 +52,9 @@ def reblocked(
     counted, layout = _only_cells(counted, are_allowed), Layout.of(old)
     is_whole, rows = np.full(old.shards, has_blocks(old) or has_blocks(spec)), counted.draws.array
     is_whole[rows["rollout"][are_summaries(rows) & ~are_absent(rows)] // layout.per_shard] = True
-    whole = with_own_keys(folded(old, counted, only_complete=True))
+    reports, sent = as_rows(layout, counted)  # a shard with summaries is folded from rows alone
+    stored = replace(reports, draws=merged_draws(sent, counted.draws)) if sent.rows else counted
+    whole = with_own_keys(folded(old, stored, only_complete=True))
     whole = _only_cells(whole, is_whole[whole.array["shard"]])
     is_whole = np.isin(np.arange(old.shards), whole.array["shard"])
     rest = _only_cells(counted, ~is_whole[shards_of_cells(layout, counted.array["shard"])])
