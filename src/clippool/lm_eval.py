@@ -54,8 +54,6 @@ class ShardFunction(Preparing):
     that every task averages, and `filter_name` is each task's first. `options` go to `lm_eval.evaluate`.
     """
 
-    is_in_place = True  # a new process would take longer to load the harness than many a model takes
-
     def __init__(
         self,
         task: str,

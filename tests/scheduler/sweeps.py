@@ -10,8 +10,10 @@ from msgspec.structs import replace
 
 from clippool.model.causes import Cause
 from clippool.model.draws import Stage
+from clippool.wire.fleet import ONLY_LOADS, Happened
 from clippool.wire.work import WorkerInfo
 from clippool.worker.lanes import Spawn
+from clippool.worker.messages import Ended, Fetching, failed_load
 from tests.scheduler.agents import TASK, Agent, Agents
 from tests.worker.parts.virtual import VirtualWorker
 from tests.worker.parts.virtual_shards import VirtualShardWorker
@@ -25,7 +27,8 @@ class _Loading:
         if isinstance(instruction, Spawn):
             process = self._processes[instruction.process]
             process.model, process.ready_at, process.is_waiting = None, -math.inf, False
-            loaders = {TASK: False} if self.agent.world.loads_first else {}
+            process.will_fail = False
+            loaders = [TASK] * self.agent.world.loads_first
             process.journal[0] = replace(process.journal[0], loaders=loaders)
 
     @property
@@ -36,7 +39,11 @@ class _Loading:
     def step(self, now, is_fed=True):
         for process in self._processes.values():
             if process.is_waiting and process.ready_at <= now:
-                process.is_waiting = False
+                process.is_waiting, self._has_rung = False, self._has_rung or process.will_fail
+                process.journal.append(Fetching(has_none=process.will_fail))
+                if process.will_fail:
+                    process.model = None
+                    self._deny(process, lambda brief, _: brief.affinity, failed_load(0, now, "no such file"))
                 self._fill(process, process.ready_at)
         return super().step(now, is_fed)
 
@@ -45,7 +52,8 @@ class _Loading:
         if brief.params != b"null" and process.model != brief.params:
             assert not (brief.affinity and process.model), "it would hold two models"
             world, process.model = self.agent.world, brief.params
-            process.ready_at = max(now, process.ready_at) + world.load_s(self.agent.number, brief.affinity)
+            process.will_fail = (load_s := world.load_s(self.agent.number, brief.affinity)) is None
+            process.ready_at = max(now, process.ready_at) + (0.5 if process.will_fail else load_s)
             world.loads.append((self.agent.number, brief.affinity))
         return max(process.ready_at - now, 0)
 
@@ -53,9 +61,18 @@ class _Loading:
         self.filling = process, now
         briefs = [brief for brief, _ in process.waiting.values() if brief.affinity]
         if self.agent.world.loads_first and briefs and self.load(process, briefs[0], now):
+            process.journal += [Fetching(briefs[0].affinity)] * (not process.is_waiting)
             process.is_waiting = True
         else:
+            loaded = Ended(0, now, Happened.DENIED, cause=Cause.PREEMPTED)
+            self._deny(process, lambda _, grant: grant.urgency & ONLY_LOADS, loaded)
             super()._fill(process, now)
+
+    def _deny(self, process, is_denied, end):
+        for id in [id for id, waiting in process.waiting.items() if is_denied(*waiting)]:
+            del process.waiting[id]
+            process.journal.append(replace(end, id=id))
+            self._has_rung = True
 
 
 class _Rollouts(_Loading, VirtualWorker):
@@ -94,7 +111,9 @@ class Loader(Agent):
 
 
 class Fleet(Agents):
-    """`load_s(worker, affinity)` is a load's time. While `draw` is called, `running` is its job's spec."""
+    """`load_s(worker, affinity)` is a load's time, or None if it fails.
+
+    While `draw` is called, `running` is its job's spec."""
 
     def __init__(self, slots, form, draw, seed=0, load_s=lambda *_: 5, loads_first=True, **options):
         self.load_s, self.loads_first, self.loads, self.running = load_s, loads_first, [], None

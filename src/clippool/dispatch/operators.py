@@ -36,7 +36,7 @@ class Operators(ABC):
         (known, is_partial), is_fresh = await asyncio.gather(self.statuses(), refresh())
         reasons = dict(await asyncio.gather(*map(self._named_reason, self._verdicts.all)))
         workers, gone = (
-            [one for one in known if one.live],
+            _with_whole_drains([one for one in known if one.live]),
             [one for one in known if not (one.live or one.reason)],
         )
         verdicts, closed_jobs = {one.worker: one for one in reversed(self._verdicts.all)}, {}
@@ -82,6 +82,17 @@ class Operators(ABC):
         )
         await self._verdicts.spread(ruling)
         return b"{}"
+
+
+def _with_whole_drains(live: list[WorkerStatus]) -> list[WorkerStatus]:
+    """Each task's leader sees only its own draws, and a worker is drained once none of them has any."""
+    busy = {(one.name, one.team) for one in live if one.activity in ("working", "draining")}
+    return [
+        replace(one, activity="draining")
+        if one.activity == "drained" and (one.name, one.team) in busy
+        else one
+        for one in live
+    ]
 
 
 def _status_of(verdict: Verdict) -> WorkerStatus:

@@ -3,7 +3,7 @@
 import functools
 import inspect
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple, cast
 
@@ -33,9 +33,8 @@ def is_of_set_up(error: BaseException) -> bool:
 class Loader(NamedTuple):
     """How a worker loads a job's affinity before that job's draws start."""
 
-    load: Callable[[str, Any], object]  # takes the affinity and the job's `params`
-    is_by_job: bool = False  # and not only once for each affinity
-    is_in_place: bool = False  # it frees what it loaded before, so a switch needs no new process
+    load: Callable[..., object]  # takes the affinity. Functions that share it share what it has loaded
+    is_by_job: bool = False  # then it takes the job's `params` too, and is called for each job
 
 
 def loads(load: Callable[[str], object]) -> Callable[[Function], Function]:
@@ -45,12 +44,14 @@ def loads(load: Callable[[str], object]) -> Callable[[Function], Function]:
 
     >>> @loads(print)
     ... def run(shard): ...
-    >>> loader_of(run).load("step-100", None)
+    >>> loader_of(run).load("step-100")
     step-100
     """
     if not callable(load) or inspect.iscoroutinefunction(load):
         raise TypeError(f"@clippool.loads takes a plain function of an affinity, not {load!r}")
-    return lambda function: with_loader(function, Loader(lambda affinity, _: load(affinity)))
+    return lambda function: with_loader(
+        function, Loader(load if isinstance(load, Hashable) else functools.partial(load))
+    )
 
 
 def with_loader(function: Function, loader: Loader) -> Function:
@@ -73,11 +74,9 @@ class Preparing(ABC):
     For a job with no affinity, the worker hands its draws back meanwhile.
     """
 
-    is_in_place = False  # as in `Loader`
-
     @functools.cached_property
     def loader(self) -> Loader:
-        return Loader(lambda _, params: self.prepare(params), True, self.is_in_place)
+        return Loader(lambda _, params: self.prepare(params), is_by_job=True)
 
     @abstractmethod
     def is_ready(self, params: Any) -> bool: ...

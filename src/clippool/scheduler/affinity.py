@@ -2,7 +2,8 @@
 
 A *claim* is the jobs of one affinity. A worker *serves* its claim while that has work for it. One that does
 not is *free*, and takes the claim that comes first by the rules of `shares`, among those that are *worth* a
-load: a claim that lacks a server, or one whose queue will outlast the load. No worker runs over half of a
+load: a claim that lacks a server, or one that has loaded somewhere and whose queue will outlast the load.
+ No worker runs over half of a
 job, as `halves` says, so a new claim wants two servers, and a sweep loads each checkpoint twice. A claim is
 *owed* its second half once a worker is barred from it. If nobody serves it then, it comes before other
 owners' claims. Otherwise an owner whose share is one worker would begin all its jobs, and finish none.
@@ -26,16 +27,13 @@ from clippool.scheduler.columns import Array, are_first, distinct, totals, where
 from clippool.scheduler.dealing import MISSED_S, are_present, sound_workers
 from clippool.scheduler.shares import SMALLER
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import ACTIVE, OPEN
-from clippool.wire.fleet import Do
+from clippool.scheduler.tables import ACTIVE
 
 TENURE, MIN_TURN_S = 10, 30.0
 GRACE_S = 3.0  # an idle worker waits for a claim that is held up for so long, and for a load's time
 ARRIVING_S, MAX_ARRIVING_S = 1.0, 10.0  # no claim is shared while more may be on their way, as in a sweep
 MAX_MOVES = 256  # of each sort, in one plan
 PAUSE_S_PER_MOVE = 1e-3
-LATE_LOADS, MIN_LATE_S, FIRST_LATE_S = 10, 60.0, 1800.0  # a load is given up after so many usual ones
-LATER, SHUNNED_S = 4, 5.0  # the next load of its claim is given so many times as long
 
 
 class _View:
@@ -119,7 +117,16 @@ class _Plan:
         loading_s = (state.load_s - (now - workers.cold_at).clip(0)).clip(0) * workers.is_cold
         self._loading_s = np.full(size, state.load_s)  # until the first of its servers is warm
         np.minimum.at(self._loading_s, self._held[counts], loading_s[counts])
-        self.moves = 0
+        has_loaded = (
+            totals(self._held, (workers.key > 0) & ~(workers.is_cold & workers.loads_first), size) > 0
+        )
+        self._has_loaded = has_loaded | (totals(self.claim, jobs.sound_rollout.take(own) >= 0, size) > 0)
+        self._is_behind = ~self._has_loaded & (
+            totals(self.claim, loads.are_behind(state, own, now), size) > 0
+        )
+        self._plain = where(is_plain & (supply > 0))
+        self._plain_holds = totals(jobs.owner, jobs.busy * is_plain, owners)
+        self.moves = self._spared = 0
 
     def _bars(self) -> tuple[Array, Array, Array]:
         """Jobs, workers that are barred from some lot of each, and the grants that those could still get."""
@@ -162,9 +169,7 @@ class _Plan:
         workers.fed_at[own.compress(has_work & ((workers.busy.take(own) > 0) | view.is_ready.take(held)))] = (
             now
         )
-        has_work &= (now < workers.fed_at.take(own) + state.load_s + GRACE_S) & (
-            workers.shuns_until[own] < now
-        )
+        has_work &= now < workers.fed_at.take(own) + state.load_s + GRACE_S
         self._serves[own] = has_work & (workers.leaves_for.take(own) == 0)
         for worker, jobs in state.strikes.unfit.items():
             if worker in own and view.head[claim := self._held[worker]] in jobs:
@@ -180,11 +185,14 @@ class _Plan:
         state, slots = self.state, self._slots
         lasts_s = self._loading_s + state.draw_s * (view.left - slots) / np.maximum(slots, 1)
         is_queued = self._may_share & (view.wanted > slots) & (lasts_s + idle_s >= state.load_s)
-        flags: Array = view.is_ready & ((self._servers < view.servers) | is_queued)
+        lacks_servers = self._servers < np.where(self._is_behind, 1, view.servers)
+        flags: Array = view.is_ready & (lacks_servers | is_queued & self._has_loaded)
         return flags
 
     def _first(self, view: _View, own: Array, is_free: bool) -> int:
         """Of these claims. A worker that must leave another for it goes first to one that has nobody."""
+        if not self._is_behind.take(own).all():
+            own = own.compress(~self._is_behind.take(own))
         if is_free and (is_owed := self._is_owed & (self._servers == 0)).take(own).any():
             highest = np.full(len(self._holds), np.iinfo(np.intp).min)
             np.maximum.at(highest, view.owner.take(own), view.priority.take(own))
@@ -218,13 +226,14 @@ class _Plan:
         state, workers, now = self.state, self.state.workers, self._now
         if now < state.began_at + MISSED_S:  # the workers and jobs of an earlier leader may be on their way
             own = own.compress(workers.affinity.take(own) == 0)
+        own = own.compress(~workers.is_pinned.take(own) & (workers.shuns_until.take(own) < now))
         idle_s = (now - np.maximum(workers.fed_at, workers.joined_at).take(own)) * (
             workers.busy.take(own) == 0
         )
         keys = -idle_s, workers.busy.take(own), workers.leaves_for.take(own) == 0
         order = np.lexsort(keys)[:MAX_MOVES]
         for worker, waited_s in zip(own[order].tolist(), idle_s[order].tolist(), strict=True):
-            is_worth, held = self._are_worth(view, waited_s), self._held.item(worker)
+            is_worth = self._are_worth(view, waited_s)
             if bound := workers.leaves_for[worker]:
                 if (is_worth & view.has_work_for(worker))[placing.places_in(self.keys, bound).item()]:
                     self._send(view, worker, placing.places_in(self.keys, bound).item())
@@ -234,11 +243,27 @@ class _Plan:
             if not is_worth.any():
                 return
             is_worth &= view.has_work_for(worker)
-            is_worth[held] &= workers.shuns_until[worker] < now
             if unfit := state.strikes.unfit.get(worker):
                 is_worth &= ~np.isin(view.head, list(unfit))
             if is_worth.any():
-                self._send(view, worker, self._first(view, where(is_worth), is_free=True))
+                claim = self._first(view, where(is_worth), is_free=True)
+                if not self._is_spared(view, worker, claim):
+                    self._send(view, worker, claim)
+
+    def _is_spared(self, view: _View, worker: int, claim: int) -> bool:
+        """A worker is not set aside for a switch while its free slots are due to a job with no affinity."""
+        jobs, workers, owner = self.state.jobs, self.state.workers, view.owner[claim]
+        if not (len(own := self._plain) and workers.busy[worker] and workers.affinity[worker]):
+            return False
+        own = own[self.state.eligibility.matrix[workers.kind[worker], jobs.audience[own]]]
+        owners = jobs.owner[own[(jobs.owner[own] != owner) | (jobs.priority[own] >= view.priority[claim])]]
+        holds = np.where(owners == owner, self._plain_holds[owners], self._holds[owners])
+        if self._held[worker] == claim or not len(owners):
+            return False
+        if holds.min() + self._spared >= self._holds[owner] - self._plain_holds[owner] * (owner in owners):
+            return False
+        self._spared += workers.slots[worker]
+        return True
 
     def _move_servers(self, view: _View) -> None:
         if self._now < self.state.began_at + MISSED_S:
@@ -263,6 +288,7 @@ class _Plan:
         own = view.workers.compress(
             self._serves.take(view.workers) & (self._held.take(view.workers) != claim)
         )
+        own = own.compress(~workers.is_pinned.take(own) & ~self._is_behind[claim])
         own = own.compress((self._counts & view.have_work(np.full(workers.capacity, claim))).take(own))
         held, slots, holds = self._held.take(own), workers.slots.take(own), self._holds[view.owner[claim]]
         is_same, lead = view.owner.take(held) == view.owner[claim], view.priority[claim] - view.priority[held]
@@ -296,7 +322,7 @@ def plan(state: State, supply: Array, now: float) -> float:
     """`supply` is the dealer's. Returns when to call it next."""
     jobs, workers = state.jobs, state.workers
     loads.note_starts(state, now)
-    _give_up_late_loads(state, now)
+    loads.give_up_late(state, supply, now)
     workers.is_switching[:] = (workers.shuns_until > now) | workers.is_summoned
     workers.next_job[:] = workers.is_placed[:] = 0
     if not len(own := where((jobs.affinity > 0) & (jobs.left > 0))):
@@ -304,27 +330,3 @@ def plan(state: State, supply: Array, now: float) -> float:
         return now
     (made := _Plan(state, own, supply, now)).place()
     return now + PAUSE_S_PER_MOVE * made.moves
-
-
-def _give_up_late_loads(state: State, now: float) -> None:
-    """Nothing tells a hung load from a slow one. Its worker may try again if it has nothing else to do."""
-    draws, jobs, workers = state.draws, state.jobs, state.workers
-    late_s = max(LATE_LOADS * state.load_s, MIN_LATE_S) if state.loads else FIRST_LATE_S
-    is_late = workers.is_cold & workers.loads_first & (now > workers.cold_at + MIN_LATE_S)
-    if not is_late.any():
-        return
-    rows = state.seated(where(is_late))
-    rows = rows[(draws.phase[rows] == OPEN) & placing.are_held(state, draws.worker[rows], draws.job[rows])]
-    rows = rows[jobs.affinity[draws.job[rows]] > 0]
-    job, worker = draws.job[rows], draws.worker[rows]
-    most_s = np.minimum(late_s, loads.PATIENCE * jobs.deadline_s[job]) * float(LATER) ** jobs.late_loads[job]
-    late = distinct(worker[now > workers.cold_at[worker] + most_s])
-    workers.shuns_until[late], workers.cold_at[late], workers.is_load_seen[late] = (
-        now + SHUNNED_S,
-        np.inf,
-        False,
-    )
-    jobs.late_loads[np.isin(jobs.affinity, workers.affinity[late])] += 1
-    rows = rows[np.isin(worker, late) & (draws.told[rows] == 0) & ~draws.is_follower[rows]]
-    draws.is_recalled[rows] = True
-    draws.owe(rows, Do.RECALL)

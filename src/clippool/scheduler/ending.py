@@ -39,11 +39,14 @@ def score(state: State, rows: Array, given: list[bytes], cause: int | Array = 0)
         _count(state, rows, values, is_alone)
 
 
-def deny(state: State, rows: Array, due_at: float | Array) -> Array:
-    """They never began. Returns their reruns."""
+def deny(state: State, rows: Array, due_at: float | Array, cause: int = 0) -> Array:
+    """They never began. With a `cause`, their traces say why. Returns their reruns."""
     if not len(rows):
         return NO_ROWS
-    state.journal.write(rows, Stage.DENIED)
+    if cause:
+        state.journal.write(rows, Stage.DENIED, text=state.draws.text[rows].tolist())["cause"] = cause
+    else:
+        state.journal.write(rows, Stage.DENIED)
     is_charged = state.draws.is_charged.take(rows).compress(need_reruns(state, rows))
     reruns = _rerun(state, rows, due_at)
     state.draws.is_charged[reruns] = is_charged  # so a last try is still kept for a worker that has scored

@@ -162,6 +162,7 @@ class Judge:
         self._was_paused = bool(self.found or self.pauses)
         may_wait = is_open & (now < jobs.ends_at - jobs.deadline_s / 2)
         is_dealt = (supply > 0) & (jobs.busy > 0) if len(supply) == jobs.capacity else jobs.busy < 0
+        is_dealt &= (jobs.affinity == 0) | (jobs.sound_rollout >= 0)  # or its load may hang
         has_work = totals(jobs.owner, is_dealt, len(state.eligibility.owners) + 1).take(jobs.owner) > 0
         is_held = self.checks.hold(may_wait, has_work, now) | self._was_paused
         if (has_ended & has_work).any():

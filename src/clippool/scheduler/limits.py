@@ -17,7 +17,7 @@ import numpy as np
 
 from clippool.model.changes import Loaded
 from clippool.model.named_limits import BURST_S
-from clippool.scheduler import pace
+from clippool.scheduler import loads, pace
 from clippool.scheduler.backoff import Backoff
 from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.shares import Shares
@@ -86,8 +86,12 @@ def _are_learnt(state: State) -> Array:
 
 def _running(state: State) -> Array:
     """A job that has never been read may name any limit."""
-    jobs = state.jobs
-    return by_limit(state, jobs.busy) + jobs.busy[(jobs.stage == UNREAD) & (jobs.size == 0)].sum()
+    draws, jobs, busy = state.draws, state.jobs, state.jobs.busy
+    if state.has_only_loads:
+        rows = where(draws.is_busy & ~draws.is_follower)
+        rows = rows.compress(loads.only_load(state, rows))
+        busy, state.has_only_loads = busy - np.bincount(draws.job[rows], minlength=len(busy)), len(rows) > 0
+    return by_limit(state, busy) + jobs.busy[(jobs.stage == UNREAD) & (jobs.size == 0)].sum()
 
 
 def _free(state: State) -> Array:
@@ -134,6 +138,7 @@ def _waiting(state: State, late_at: float) -> Array:
     """By limit: the grants that have not been heard to start, and have no slot or were made before then."""
     draws, workers = state.draws, state.workers
     rows = where((draws.told == 0) & (draws.phase == OPEN) & ~draws.is_follower)
+    rows = rows.compress(~loads.only_load(state, rows))
     is_waiting = (workers.busy > workers.slots).take(draws.worker.take(rows)) | (
         draws.at.take(rows) < late_at
     )

@@ -3,26 +3,40 @@
 A worker is *cold* from when it is given a new affinity until it is seen to have loaded it. If its function
 `loads_first`, no draw starts until then, so every length is true. Otherwise its first draws do the loading.
 It is then cold until one ends, their lengths are not learnt from, and their ages are read less the load.
+
+A load that fails denies its grants, as `retries` has it. One that is late has them taken back, and its worker
+then ends it. Nothing tells a hung load from a slow one, so each try is given longer. But its jobs are
+*behind* all others for ten times as long as the last try took, and a try then gives way to any that waits.
 """
 
 import numpy as np
 
+from clippool.model.causes import Cause
 from clippool.model.spec import key_of
 from clippool.scheduler.columns import Array, distinct, where
 from clippool.scheduler.state import State
-from clippool.scheduler.tables import UNREAD
-from clippool.wire.fleet import Happened, Hello
+from clippool.scheduler.tables import OPEN, TRIAL, UNREAD
+from clippool.wire.fleet import ONLY_LOADS, Do, Happened, Hello
 
 PATIENCE = 0.25  # of a job's deadline: the longest that a load is waited for
 MEMORY_LOADS, MEMORY_DRAWS = 4, 256
+LATE_LOADS, MIN_LATE_S, FIRST_LATE_S = 10, 60.0, 1800.0  # a load is given up after so many usual ones
+LATER, SHUNNED_S = 4, 5.0  # the next load of its affinity is given so many times as long
 
 
 def greet(state: State, worker: int, hello: Hello, now: float) -> None:
     """A worker that holds draws may be loading for them."""
     workers = state.workers
-    workers.loads_first[worker] = hello.worker.loads_first
-    if hello.affinity and not workers.affinity[worker]:
-        workers.affinity[worker], workers.fed_at[worker] = key_of(hello.affinity), now
+    workers.loads_first[worker], workers.is_pinned[worker] = hello.worker.loads_first, hello.is_pinned
+    workers.obeys_more[worker] = hello.obeys_more
+    if workers.affinity[worker] == (key := key_of(hello.affinity) if hello.affinity else 0):
+        return
+    if workers.frames[worker]:  # another task has changed it, or the grants of a new one never came
+        give(state, worker, key, now)
+        workers.is_cold[worker], workers.is_load_seen[worker] = bool(key), False
+        state.has_affinities |= bool(key)
+    elif key:
+        workers.affinity[worker], workers.fed_at[worker] = key, now
         state.has_affinities = True
         if hello.held:
             workers.is_cold[worker], workers.cold_at[worker] = True, now
@@ -46,6 +60,24 @@ def note_grants(state: State, rows: Array, now: float) -> None:
     is_new = workers.affinity.take(worker) != affinity  # only a trial's can be
     give(state, worker.compress(is_new), affinity.compress(is_new), now)
     workers.cold_at[worker] = np.minimum(workers.cold_at.take(worker), now)
+    if state.limits.count:
+        is_limited = state.jobs.limits[state.draws.job.take(rows), 0] > 0
+        is_limited &= (state.jobs.affinity.take(state.draws.job.take(rows)) > 0) & (
+            state.draws.phase[rows] == OPEN
+        )
+        rows = rows.compress(
+            is_limited
+            & (workers.is_cold & workers.loads_first & workers.obeys_more).take(state.draws.worker[rows])
+        )
+        state.draws.urgency[rows] |= ONLY_LOADS
+        state.use_permits(rows, -1)
+        state.has_only_loads |= bool(len(rows))
+
+
+def only_load(state: State, rows: Array) -> Array:
+    """Whether each of these grants will be denied once its worker has loaded. It holds no named limit."""
+    flags: Array = state.draws.urgency.take(rows) & ONLY_LOADS > 0
+    return flags
 
 
 def note_starts(state: State, now: float) -> None:
@@ -63,6 +95,8 @@ def note_ends(state: State, rows: Array, now: float) -> None:
     workers, told, worker = state.workers, draws.told.take(rows), draws.worker.take(rows)
     is_scored = told == Happened.SCORED.value
     has_run = is_scored | (told == Happened.HANDED_BACK.value) & workers.loads_first.take(worker)
+    workers.stalled_at[worker.compress(told != Happened.DENIED.value)] = now
+    has_run |= only_load(state, rows) & (draws.cause.take(rows) == Cause.PREEMPTED.value)
     if len(cold := rows.compress(has_run & workers.is_cold.take(worker))):
         _warm(state, cold, now)
         _forget_unwanted(state, cold)
@@ -104,6 +138,13 @@ def _warm(state: State, rows: Array, now: float) -> None:
         column[own] = 0
 
 
+def have_failed(state: State, rows: Array) -> Array:
+    """Whether each of these draws was denied because its load failed."""
+    draws = state.draws
+    flags: Array = (draws.told.take(rows) == Happened.DENIED.value) & (draws.retry_s.take(rows) > 0)
+    return flags
+
+
 def have_loaded(state: State, rows: Array) -> Array:
     """Whether each of these draws may have spent some of its time on a load."""
     workers, worker = state.workers, state.draws.worker.take(rows)
@@ -128,3 +169,61 @@ def are_awaited(state: State, rows: Array, now: float) -> Array:
     since_s = now - workers.cold_at.take(worker)
     flags: Array = workers.is_cold.take(worker) & (since_s >= 0) & (since_s < patience_s)
     return flags
+
+
+def _limits_s(state: State, job: Array | slice, tries: Array | int) -> Array:
+    late_s = max(LATE_LOADS * state.load_s, MIN_LATE_S) if state.loads else FIRST_LATE_S
+    first_s = np.clip(PATIENCE * state.jobs.deadline_s[job], MIN_LATE_S, late_s)
+    limits_s: Array = first_s * float(LATER) ** np.clip(tries, 0, 16)
+    return limits_s
+
+
+def are_behind(state: State, job: Array | slice, at: Array | float) -> Array:
+    """Whether each job's last load was late, not long before that time."""
+    jobs = state.jobs
+    flags: Array = at < jobs.late_at[job] + LATE_LOADS * _limits_s(state, job, jobs.late_loads[job] - 1.0)
+    return flags & (jobs.late_at[job] <= at) & (jobs.sound_rollout[job] < 0)
+
+
+def give_up_late(state: State, supply: Array, now: float) -> None:
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    _note_reloads(state, now)
+    if not len(own := where(workers.is_cold & workers.loads_first & (now > workers.cold_at + MIN_LATE_S))):
+        return
+    rows = _awaiting_loads(state, own)
+    job, worker = draws.job[rows], draws.worker[rows]
+    began_at = workers.cold_at[worker]
+    is_counted = began_at < jobs.late_at[job]  # with another worker's, which began with it
+    is_overdue = now > began_at + _limits_s(state, job, jobs.late_loads[job] - 1.0 * is_counted)
+    is_in_the_way = are_behind(state, job, began_at) & (now > began_at + _limits_s(state, job, 0))
+    is_in_the_way &= ((supply > 0) & (jobs.busy == 0) & ~are_behind(state, slice(None), now)).any()
+    is_late = np.isin(jobs.affinity, jobs.affinity[job[is_overdue & ~is_counted]])
+    jobs.late_loads[is_late], jobs.late_at[is_late] = jobs.late_loads[is_late] + 1, now
+    late = distinct(worker[is_overdue | is_in_the_way])
+    give(state, late, 0, now)
+    workers.is_cold[late], workers.shuns_until[late] = False, now + SHUNNED_S  # so that it ends the load
+    rows = rows[np.isin(worker, late) & ~draws.is_follower[rows]]
+    draws.is_recalled[rows] = True
+    draws.owe(rows, Do.RECALL)
+
+
+def _awaiting_loads(state: State, own: Array) -> Array:
+    """The grants of these workers that have an affinity, and have not begun."""
+    draws, rows = state.draws, state.seated(own)
+    rows = rows[((draws.phase[rows] == OPEN) | (draws.phase[rows] == TRIAL)) & (draws.told[rows] == 0)]
+    found: Array = rows[(state.jobs.affinity[draws.job[rows]] > 0) & (draws.owed[rows] == 0)]
+    return found
+
+
+def _note_reloads(state: State, now: float) -> None:
+    """A worker that has long begun nothing may have lost its process, whose successor loads again."""
+    draws, workers = state.draws, state.workers
+    if now < state.reloads_sought_at + MIN_LATE_S / 10:
+        return
+    rows = state.seated(where(workers.loads_first & ~workers.is_cold & (workers.affinity > 0)))
+    is_stalled = np.zeros(workers.capacity, bool)
+    is_stalled[draws.worker[rows[state.jobs.affinity[draws.job[rows]] > 0]]] = True
+    is_stalled[draws.worker[rows[draws.told[rows] == Happened.STARTED.value]]] = False
+    state.reloads_sought_at, workers.stalled_at[~is_stalled] = now, now
+    own = where(is_stalled & (now > np.maximum(workers.stalled_at, workers.warm_at) + MIN_LATE_S / 2))
+    workers.is_cold[own], workers.cold_at[own], workers.is_load_seen[own] = True, now, False

@@ -53,7 +53,9 @@ def are_held(state: State, worker: Array | int | slice, job: Array | int | slice
 
 def may_try(state: State, worker: Array | int | slice, job: Array | int | slice) -> Array:
     """A trial or a replay is worth a load only to a worker that is idle."""
-    flags: Array = are_held(state, worker, job) | (state.workers.busy[worker] == 0)
+    flags: Array = (
+        are_held(state, worker, job) | ((state.workers.busy == 0) & ~state.workers.is_pinned)[worker]
+    )
     return flags
 
 

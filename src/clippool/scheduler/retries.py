@@ -13,6 +13,7 @@ once it has failed a trial too.
 
 import numpy as np
 
+from clippool.model.causes import Cause
 from clippool.scheduler import ending
 from clippool.scheduler.columns import Array, where
 from clippool.scheduler.runs import shard_keys
@@ -73,12 +74,40 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     rows, cause = rows[~has_score], cause[~has_score]
     if not len(rows):
         return
-    job, worker, is_first = draws.job[rows], draws.worker[rows], ~draws.has_failed[rows]
-    np.minimum.at(jobs.failed_s, job, draws.age[rows])
-    np.minimum.at(workers.failed_s, worker, draws.age[rows])
+    job, is_first = draws.job[rows], ~draws.has_failed[rows]
     # One or two shards that have never scored may just be bad.
     is_wide = (jobs.size[job] >= STREAK * jobs.per_shard[job]) | (jobs.left[job] < jobs.size[job])
-    is_wide &= ~(is_excused := draws.at[rows] < jobs.recovered_at[job])
+    is_excused = _note_failures(state, rows, is_wide, is_first, now)
+    draws.failures[rows] += ~is_excused
+    draws.has_failed[rows], failures, most = True, draws.failures[rows], jobs.max_attempts[job]
+    wait_s = FIRST_RETRY_S * 2.0 ** (failures.clip(1, 16) - 1)
+    wait_s = np.minimum(np.minimum(wait_s, MAX_RETRY_S), longest_wait_s(state, job))
+    wait_s *= is_first | (failures < most)  # a first failure may yet turn out to have begun a streak
+    is_rerun = ending.need_reruns(state, rows)
+    reruns = ending.lose(state, rows, cause, now + wait_s)
+    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
+    draws.is_charged[reruns] = ~is_excused[is_rerun]
+
+
+def fail_loads(state: State, rows: Array, now: float) -> None:
+    """These never began, since their affinity did not load. That uses no attempt, and counts once a load."""
+    draws = state.draws
+    first = rows[np.unique(draws.worker[rows] << 32 | draws.job[rows], return_index=True)[1]]
+    np.add.at(state.workers.failures, draws.worker[first], 1)
+    _note_failures(state, first, np.ones(len(first), bool), np.ones(len(first), bool), now)
+    wait_s = np.minimum(FIRST_RETRY_S, longest_wait_s(state, draws.job[rows]))
+    reruns = ending.deny(state, rows, now + wait_s, Cause.ERROR)
+    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
+
+
+def _note_failures(state: State, rows: Array, is_wide: Array, is_first: Array, now: float) -> Array:
+    """Toward streaks. Returns whether each is excused."""
+    draws, jobs, workers = state.draws, state.jobs, state.workers
+    job, worker = draws.job[rows], draws.worker[rows]
+    np.minimum.at(jobs.failed_s, job, draws.age[rows])
+    np.minimum.at(workers.failed_s, worker, draws.age[rows])
+    is_excused: Array = draws.at[rows] < jobs.recovered_at[job]
+    is_wide = is_wide & ~is_excused
     # A worker that goes on failing once others have ended the outage may have been its cause.
     is_repeat = workers.failing_since[worker] <= np.minimum(jobs.recovered_at[job], jobs.worked_at[job])
     workers.failing_since[worker] = np.minimum(workers.failing_since[worker], now)
@@ -89,15 +118,7 @@ def fail(state: State, rows: Array, cause: Array, now: float, *, may_score: bool
     _note_streaks(state, job[is_own], worker[is_own], np.where(is_repeat[is_own], STREAK, 1), now)
     is_excused |= jobs.is_out[job]
     is_excused |= _are_suspected(state, worker, job) & (workers.trials[worker] < 0)
-    draws.failures[rows] += ~is_excused
-    draws.has_failed[rows], failures, most = True, draws.failures[rows], jobs.max_attempts[job]
-    wait_s = FIRST_RETRY_S * 2.0 ** (failures.clip(1, 16) - 1)
-    wait_s = np.minimum(np.minimum(wait_s, MAX_RETRY_S), longest_wait_s(state, job))
-    wait_s *= is_first | (failures < most)  # a first failure may yet turn out to have begun a streak
-    is_rerun = ending.need_reruns(state, rows)
-    reruns = ending.lose(state, rows, cause, now + wait_s)
-    draws.shuns_until[reruns] = draws.at[reruns] + OTHERS_FIRST_S
-    draws.is_charged[reruns] = ~is_excused[is_rerun]
+    return is_excused
 
 
 def _note_outages(state: State, job: Array, worker: Array, now: float) -> None:

@@ -43,7 +43,7 @@ def settle(state: State, rows: Array, now: float) -> Array:
     has_died = state.workers.fate.take(draws.worker.take(lost := rows[is_lost])) == DIED
     ending.lose(state, lost, np.where(why, why, Cause.UNACCOUNTED)[is_lost], now, cut_short=has_died)
     has_failed = is_denied & (cause >= Cause.CRASHED.value) & (cause <= Cause.TIMEOUT.value)
-    if has_failed.any():
+    if (has_failed := has_failed & ~loads.have_failed(state, rows)).any():
         # A replay that fails again says nothing new of the job.
         is_replay = draws.rollout.take(rows) % state.jobs.per_shard.take(draws.job.take(rows)) > 0
         draws.has_failed[rows[has_failed & is_replay]] = True

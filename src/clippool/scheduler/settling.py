@@ -59,7 +59,9 @@ def _count(state: State, rows: Array, now: float) -> None:
 
 def _settle_others(state: State, rows: Array, now: float) -> None:
     draws, told = state.draws, state.draws.told[rows]
-    ending.deny(state, rows[told == Happened.DENIED.value], now)
+    if (has_no_load := loads.have_failed(state, rows)).any():
+        retries.fail_loads(state, rows[has_no_load], now)
+    ending.deny(state, rows[(told == Happened.DENIED.value) & ~has_no_load], now)
     # A stop is ordered only once the loss is saved, so this one is no order of a leader's.
     ending.lose(state, rows[told == Happened.STOPPED.value], Cause.UNACCOUNTED, now)
     if len(handed_back := rows[told == Happened.HANDED_BACK.value]):

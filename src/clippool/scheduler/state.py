@@ -74,6 +74,8 @@ class State:
         self.replayed: dict[int, list[tuple[int, int, bytes]]] = {}  # by job: worker, rollout and scores
         self.waivers = Shortlist()  # as `seeding` packs them
         self.adds, self.briefs_paid_until = 0, -math.inf
+        self.reloads_sought_at = -math.inf
+        self.has_only_loads = False  # some grant may be busy that only loads. See `loads`
         self.must_match = False  # some claimed or listed draws may have become decidable
 
         self.listened_s = 0.0  # the time in which this leader could have heard a worker
@@ -162,12 +164,12 @@ class State:
         self.journal.write(rows, Stage.GRANTED)
         self.use_permits(rows)
 
-    def use_permits(self, rows: Array) -> None:
+    def use_permits(self, rows: Array, times: int = 1) -> None:
         """These draws have been granted. See `limits`."""
         if self.limits.count:
             job = self.draws.job.take(rows)
             rollouts = np.maximum(self.jobs.block_size.take(job), 1)[:, None]
-            np.subtract.at(self.limits.permits, self.jobs.limits[job], rollouts)
+            np.subtract.at(self.limits.permits, self.jobs.limits[job], times * rollouts)
 
     def occupy(self, rows: Array, workers: Array) -> None:
         """These draws become busy, on these workers."""

@@ -111,6 +111,7 @@ class JobTable(Table):
     allowed = column(object, frozenset())  # the further versions that its team has allowed
     affinity = column(np.uint64)  # its key, or 0. See `placing`
     late_loads = column(np.uint8)  # of that, which were given up
+    late_at = column(np.float64, -math.inf)  # when the last of them was
     pair = column(np.intp, 0, 2)  # the accounts of the first two workers to score in it. See `disputes`
     pair_sums = column(np.float64, 0, 6)  # for each: the count, the sum and the squares of its scores
     is_split = column(bool)
@@ -212,6 +213,9 @@ class WorkerTable(Table):
     is_summoned = column(bool)  # for a check of a job with an affinity, so it is dealt nothing
     next_job = column(np.intp)  # for which it is
     shuns_until = column(np.float64, -math.inf)  # its affinity, whose load was given up
+    is_pinned = column(bool)  # as in `Hello`, and so is the next
+    obeys_more = column(bool)
+    stalled_at = column(np.float64, math.inf)  # since when it has had grants, and has run nothing
     loads_first = column(bool)  # these six are as in `loads`
     is_cold = column(bool)
     is_load_seen = column(bool)  # from its start

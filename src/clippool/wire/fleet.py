@@ -94,7 +94,9 @@ class Happened(IntEnum):
     LOST = 4  # to its worker, its process or its neighbours. It gets no declared score
     HANDED_BACK = 5  # it raised `RetryLater`
     STOPPED = 6  # as ordered, and it has cleaned up
-    DENIED = 7  # it never began, and never will. With a `cause`, its call failed before it came to it
+    # It never began, and never will. With a `cause`, its call failed before it came to it. With a `retry_s`
+    # too, it was the load of its affinity that failed.
+    DENIED = 7
 
 
 ALONG = 0x80  # is added to the `kind` of a draw that starts and ends with an earlier one of its run
@@ -123,11 +125,13 @@ class Hello(msgspec.Struct, frozen=True, gc=False):
     worker: WorkerInfo
     held: bytes = b""  # as HELD
     jobs: dict[int, str] = {}  # the id of each job in `held`, by token
-    affinity: Affinity | None = None  # that of its latest grant which had one
+    affinity: Affinity | None = None  # that of its latest grant which had one, of any task
     # By seat, if a generator has scored the rollout before it and has not begun it: for how many seconds, and
     # the longest such wait that has ended well
     waits: dict[int, tuple[float, float]] = {}
     rest_s: float = 0  # the `beat_s` that it asks for while its task has no job, up to `MAX_REST_S`
+    is_pinned: bool = False  # it would deny a grant of any other affinity, since another task has the turn
+    obeys_more: bool = False  # than a worker of 0.16: `ONLY_LOADS`
 
 
 # An answer is an ANSWER, its ORDERs, their shards' names, its briefs, and its refusal in UTF-8.
@@ -165,6 +169,7 @@ ORDER = Layout(  # all but a GRANT have only `seat` and `kind`
     urgency="B",  # the most urgent waiting grant starts first, and then the earliest
 )
 LEADS = 0x80  # is added to the `urgency` of a shard function's grant, unless it follows another of its run
+ONLY_LOADS = 0x40  # likewise: load the job's affinity, and then deny the grant with the cause PREEMPTED
 BRIEF = Layout(job="Q", size="I")  # then a `Brief` of that size, as msgpack
 
 

@@ -13,7 +13,7 @@ from clippool.wire.fleet import Brief, Happened
 from clippool.worker.draw import Draw, summary_at
 from clippool.worker.messages import Ended
 
-NEXT = 255  # the urgency of a block's later rollouts
+NEXT = 63  # the urgency of a block's later rollouts
 
 
 class Block:

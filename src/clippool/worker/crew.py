@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from clippool.model.causes import Cause
 from clippool.model.errors import Invalid
 from clippool.wire.fleet import Happened
+from clippool.worker import switching
 from clippool.worker.crashes import Crashes
 from clippool.worker.draw import Draw, cleanup_s_of
 from clippool.worker.lanes import Kill, Lane, Process, Spawn, Tell
@@ -32,9 +33,9 @@ from clippool.worker.messages import (
     Spoilt,
     Stalled,
     Started,
+    failed_load,
 )
 from clippool.worker.streaks import MIN_PROBES
-from clippool.worker.switching import Switching
 from clippool.worker.traces import overran, trace_of
 
 DOUBT_S = 5.0  # in place of SIGNAL_S, if a subprocess is seen to have been ended by another's signal
@@ -61,7 +62,7 @@ class Crew:
         self.first_load: Loaded | None = None
         self.signalled: list[tuple[int, float]] = []  # processes and times, for the machine to take
         self.spent: list[Spent] = []  # likewise
-        self.is_leaving, self.switching, self._concurrency = False, Switching(), concurrency
+        self.is_leaving, self.has_affinities, self._concurrency = False, False, concurrency
         self._crashes, self._has_crashed = Crashes(random), False
         self._stopping: dict[int, tuple[float, Draw]] = {}  # with the time by which each must have ended
         self._kills: list[Process] = []
@@ -82,7 +83,10 @@ class Crew:
             self._give_up(draw, now)
         out: list[Spawn | Tell | Kill] = [Kill(process.id) for process in self._kills]
         self._kills.clear()
-        waiting = self.switching.waiting(self.unplaced.values(), self.processes.values())
+        waiting = []
+        if self.has_affinities:
+            switching.end_unwanted_loads(self.processes.values(), now)
+            waiting = switching.waiting(self.unplaced.values(), self.processes.values())
         for lane in self._lanes:
             for process in lane.tend(now, not self.is_leaving):
                 self.processes[process.id] = process
@@ -177,6 +181,8 @@ class Crew:
                 process.spoilt = process.spoilt or event.why
             elif isinstance(event, Fetching):
                 process.fetching = event.affinity
+                if event.has_none and process.is_open and not process.running:  # it may hold half a model
+                    process.retire()
             elif isinstance(event, Loaded):
                 self._on_load(process, event, now)
             elif isinstance(event, Stalled):
@@ -201,7 +207,7 @@ class Crew:
     def _on_end(self, process: Process, end: Ended, now: float) -> None:
         if draw := process.waiting.pop(end.id, None):
             process.recalled.discard(end.id)
-            self._take_back(draw, now)
+            self._end(draw, end) if end.cause else self._take_back(draw, now)
         elif draw := process.running.pop(end.id, None):
             self._end(draw, draw.verdict if draw.verdict and draw.verdict.at <= end.at else end)
             self._judge(process, draw, now)
@@ -319,21 +325,14 @@ class Crew:
             output = exit.outputs.get(id, b"").decode(errors="ignore")
             trace = trace_of(error, exit.stack if is_its_stack else "", output)
             self._end(draw, draw.verdict or Ended(id, now, kind, cause=Cause.CRASHED, trace=trace))
-        if process.fetching and not (process.is_killed or self.is_leaving or exit.code == -signal.SIGTERM):
-            self._fail_load(process, f"{error} while loading {process.fetching!r}", now)
-        for draw in process.waiting.values():
-            self._take_back(draw, now)
+        has_failed = process.fetching and not (process.is_killed or exit.code == -signal.SIGTERM)
+        for id, draw in process.waiting.items():
+            if has_failed and draw.brief.affinity:  # or a model that does not fit would be loaded for ever
+                self._end(draw, failed_load(id, now, f"{error} while loading {process.fetching!r}"))
+            else:
+                self._take_back(draw, now)
         del self.processes[process.id]
         process.lane.processes.remove(process)
-
-    def _fail_load(self, process: Process, error: str, now: float) -> None:
-        """As if it had raised, one draw is lost. Or a model that does not fit would be loaded for ever."""
-        for id, draw in process.waiting.items():
-            if draw.brief.affinity == process.fetching and not draw.is_recalled:
-                del process.waiting[id]
-                draw.started_at = now
-                self._on_change(draw)
-                return self._end(draw, Ended(id, now, _LOST, [], Cause.ERROR, error))
 
 
 def _how_it_ended(code: int) -> str:

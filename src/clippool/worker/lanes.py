@@ -2,7 +2,8 @@
 
 A *lane* has `concurrency` slots, and keeps one process going for them. Only killing its process ends a stuck
 rollout or a leaked thread, and that must not cost the other rollouts their draws. So the process *retires*: a
-new one takes over the slots as they come free, and the old one is killed after its last rollout.
+new one takes over the slots as they come free, and the old one is killed after its last rollout. One that
+holds an affinity goes before the new one starts, since two models may not fit in memory, or share a port.
 """
 
 import logging
@@ -49,7 +50,9 @@ class Process:
         self.stuck: set[int] = set()  # draws that would not stop, and count as ended
         self.is_loaded = self.is_retired = self.is_killed = self.rings_when_idle = False
         self.slots = 0
-        self.fetching: str | None = None  # the affinity that it is loading
+        self.affinity: str | None = None  # of the draws that it has been given
+        self.fetching: str | None = None  # that, while it loads it
+        self.unwanted_at = math.inf  # since when no draw waits for that load
         self.spoilt = ""  # why it should retire
         self.frozen_at, self.frozen_seen_at = math.inf, -math.inf
         self._orders: Orders | None = None
@@ -76,6 +79,7 @@ class Process:
             if len(self._briefs) >= MAX_JOBS and not orders.grants:
                 self._briefs, orders.forgets_jobs = {}, True
             self._briefs[grant.job], orders.jobs[grant.job] = draw.brief, (draw.task, draw.brief)
+            self.affinity = self.affinity or draw.brief.affinity
         draw.process, self.waiting[grant.id] = self.id, draw
         orders.grants.append(grant)
         if draw.is_hurried:
@@ -90,6 +94,12 @@ class Process:
         if slots != self.slots:
             self.slots = self.orders.slots = slots
 
+    def retire(self) -> None:
+        self.is_retired, self.lane.is_switching = True, bool(self.affinity and not self.running)
+        self.set_slots(0)
+        for id in self.waiting:
+            self.recall(id)
+
     def take_orders(self) -> Orders | None:
         orders, self._orders = self._orders, None
         return None if self.is_killed else orders
@@ -100,7 +110,7 @@ class Lane:
         self._concurrency, self._ids, self._harmless = concurrency, ids, harmless
         self.spoilt_by = ""  # the signature of the error for which its process is replaced
         self.processes: list[Process] = []  # only the last may be open
-        self.is_switching = False  # to a new process, for another affinity
+        self.is_switching = False  # to a new process, for which its grants wait
         self.wake_at = -math.inf
         self._spawn_at = self._retire_at = -math.inf
         self._reload_s = self._replace_s = FIRST_WAIT_S
@@ -123,14 +133,14 @@ class Lane:
             else:
                 self.wake_at = self._retire_at
         for process in self.processes:
-            may_start = process.waiting and not process.stuck  # a stuck one may never give them back
+            may_start = process.waiting and not (process.stuck or process.fetching)  # it may never answer
             if process.is_retired and not (process.running or may_start or process.is_killed):
                 process.is_killed = True
                 yield process
         if newest and newest.is_open:
             others = sum(len(process.running) for process in self.processes[:-1])
             newest.set_slots(max(self._concurrency - others - len(newest.stuck), 0))
-        elif may_spawn and all(one.is_retired and one.running for one in self.processes):
+        elif may_spawn and all(one.is_retired and one.running and not one.affinity for one in self.processes):
             if now < self._spawn_at:
                 self.wake_at = self._spawn_at
             else:
@@ -143,7 +153,5 @@ class Lane:
         log.warning("replacing the task's process, since %s", process.spoilt)
         is_soon = now < self._retire_at + 4 * self._replace_s
         self._replace_s = min(2 * self._replace_s, MAX_REPLACE_S) if is_soon else FIRST_WAIT_S
-        self._retire_at, process.is_retired = now + self._replace_s, True
-        process.set_slots(0)
-        for id in process.waiting:
-            process.recall(id)
+        self._retire_at = now + self._replace_s
+        process.retire()

@@ -26,6 +26,7 @@ from clippool.worker.lanes import Kill, Spawn, Tell
 from clippool.worker.messages import SIGNAL_S, Ended, Event, Grant
 from clippool.worker.shard_call import Habit
 from clippool.worker.shard_crew import ShardCrew
+from clippool.worker.turns import Turns
 from clippool.worker.uplink import Order, Uplink
 
 LINGER_S = 2.0  # for which a leaving worker waits for an answer, and for the receipts of ends with no score
@@ -54,7 +55,7 @@ class WorkerMachine:
             info.task: Uplink(info, phase_s + place % rest_s, rest_s * (rest_s > 1))
             for place, info in enumerate(infos)
         }
-        self._ids = itertools.count(1)
+        self._ids, self._turns = itertools.count(1), Turns(self._uplinks)
         self._crew = ShardCrew(processes, concurrency, self._note, random, self._ids)
         self.frames_at = -math.inf  # no frame is due before then
         self._has_loaded = False
@@ -75,6 +76,8 @@ class WorkerMachine:
         if self.has_left:
             return []
         out: list[Instruction] = [*self._crew.poll(now)]
+        if self._turns.review(now):
+            self.frames_at = now
         self.has_left = self._crew.is_leaving and self._may_leave(now)
         if is_clogged and self.frames_at <= now:
             self.frames_at = now + CLOGGED_S
@@ -120,7 +123,6 @@ class WorkerMachine:
             self.signalled(at, now, process)
         if not self._has_loaded and (loaded := self._crew.first_load):
             self._has_loaded = True
-            self._crew.switching.in_place = {task for task, is_so in loaded.loaders.items() if is_so}
             for task, uplink in self._uplinks.items():
                 form = loaded.forms.get(task, "rollout")
                 uplink.info = replace(
@@ -217,7 +219,11 @@ class WorkerMachine:
                 grant = Grant(next(self._ids), job, rollout, number, timeout_s, urgency, name)
                 seats[seat] = draw = Draw(grant, brief, task, uplink.session, seat)
                 if brief.affinity:
-                    uplink.affinity, crew.switching.is_used = brief.affinity, True
+                    crew.has_affinities = True
+                    if not self._turns.admit(draw, now):
+                        draw.end = Ended(grant.id, now, Happened.DENIED)
+                        self._note(draw)
+                        continue
                 crew.take(draw, now)
                 if crew.is_leaving:
                     crew.recall(draw, now)

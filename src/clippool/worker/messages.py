@@ -15,6 +15,7 @@ from clippool.wire.fleet import Brief, Happened
 from clippool.wire.work import Form
 
 SIGNAL_S = 0.5  # by which a signal to every process may reach a rollout's subprocess before the worker
+RELOAD_S = 2.0
 
 
 class Grant(Struct, array_like=True, gc=False):
@@ -49,13 +50,14 @@ class Loaded(Struct, tag=True, array_like=True, gc=False):
     error: str = ""
     sources: dict[str, bytes] = {}  # of the team's own modules, by path
     forms: dict[str, Form] = {}  # of the tasks that are shard functions
-    loaders: dict[str, bool] = {}  # of those that have a `Loader`: whether it is in place
+    loaders: list[str] = []  # the tasks that have a `Loader`
 
 
 class Fetching(Struct, tag=True, array_like=True, gc=False):
     """The process has begun to load this affinity. With none, that load has ended."""
 
     affinity: str | None = None
+    has_none: bool = False  # it has failed, and no other load of this process has worked
 
 
 class Started(Struct, tag=True, array_like=True, gc=False):
@@ -93,6 +95,11 @@ class Ended(Struct, tag=True, array_like=True, gc=False):
     retry_s: float = 0.0
     is_doubtful: bool = False  # another's signal ended one of its subprocesses
     is_in_order: bool = False  # a shard function's `scores`, which are by rollout, follow its seeds
+
+
+def failed_load(id: int, at: float, trace: str) -> Ended:
+    """The end of a draw that waited for that load."""
+    return Ended(id, at, Happened.DENIED, [], Cause.ERROR, trace, retry_s=RELOAD_S)
 
 
 class Step(IntEnum):

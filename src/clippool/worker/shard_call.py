@@ -211,7 +211,7 @@ class ShardCall(Draw):
                 elif member.started_at is not None:
                     self._end(row, end if self._is_one_rollout(given) else lost)
                 elif not is_own:
-                    self._end(row, end if end.kind is Happened.HANDED_BACK else denied)
+                    self._end(row, end if end.kind in (Happened.HANDED_BACK, _DENIED) else denied)
                 else:  # only a function that is in step is known not to have begun it
                     may_have_begun = (given or not self._habit.is_proven) and given == blocks.of(row).start
                     self._end(

@@ -50,8 +50,8 @@ class Uplink:
         self.meters = Meters(lambda: (one.grant.job for one in self.seats.values()))
         self.leader = self.session = 0
         self.refusal = ""
-        self.affinity: str | None = None  # of its latest grant that had one
-        self.is_draining = self._has_parity = self._is_resting = False
+        self.affinity: str | None = None  # see `turns`
+        self.is_pinned = self.is_draining = self._has_parity = self._is_resting = False
         self.is_answered = False  # in this session, and since the worker began to drain
         self.beat_at = -math.inf
         self.urgent_at = math.inf  # when a frame must go, apart from the beat
@@ -217,7 +217,7 @@ class Uplink:
         jobs = {draw.grant.job: draw.brief.id for draw in draws}
         waits = {one.seat: wait for one in draws if one.call and (wait := one.call.wait_of(one, now))}
         return msgspec.msgpack.encode(
-            Hello(self.info, b"".join(held), jobs, self.affinity, waits, rest_s=self._rest_s)
+            Hello(self.info, b"".join(held), jobs, self.affinity, waits, self._rest_s, self.is_pinned, True)
         )
 
     def _next_beat(self, now: float, beat_s: float) -> float:

@@ -158,7 +158,7 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     )
     codes = {task: fingerprint for task, (_, fingerprint) in loaded.items()}
     forms = {task: form_of(one) for task, one in functions.items() if not is_rollout_function(one)}
-    loaders = {task: loader.is_in_place for task, one in functions.items() if (loader := loader_of(one))}
+    loaders = [task for task, one in functions.items() if loader_of(one)]
     journal.tell(Loaded(codes, "", code.sources, forms, loaders))
     listener.slots.ways.serve()
 

@@ -14,13 +14,14 @@ from collections.abc import Callable, Mapping
 from time import monotonic
 from typing import Any
 
-from clippool.wire.fleet import Happened
+from clippool.model.causes import Cause
+from clippool.wire.fleet import ONLY_LOADS, Happened
 from clippool.worker.child import verdicts
 from clippool.worker.child.calls import Calls
 from clippool.worker.child.health import Health
 from clippool.worker.child.journal import Journal
 from clippool.worker.child.limits import TICK_S, Limits
-from clippool.worker.child.loading import Loading
+from clippool.worker.child.loading import Loading, key_of
 from clippool.worker.child.loop import SharedLoop
 from clippool.worker.child.offspring import end_commands, is_doubtful
 from clippool.worker.child.output import flush_lines, mend_output
@@ -28,7 +29,7 @@ from clippool.worker.child.run import Job, Run
 from clippool.worker.child.shard_run import ShardRun
 from clippool.worker.child.till import Till
 from clippool.worker.child.ways import Ways
-from clippool.worker.messages import SIGNAL_S, Decided, Ended, Orders, Signalled, Spoilt, Started
+from clippool.worker.messages import SIGNAL_S, Decided, Ended, Orders, Signalled, Spoilt, Started, failed_load
 from clippool.worker.notice import Notices
 from clippool.worker.traces import trace_of
 
@@ -49,11 +50,11 @@ class Slots:
         self._limits = Limits(self._shared, self._calls)
         is_inline = concurrency == 1 and not all(map(inspect.iscoroutinefunction, functions.values()))
         self.ways = Ways(self._shared, self._calls, self._finish, is_inline)
-        self._loading = Loading(self._journal, lambda: self.ways.soon(self._fill))
         self._jobs: dict[int, Job] = {}
         self._waiting: dict[int, Run] = {}
         self._order: list[tuple[int, int]] = []  # a heap of the waiting grants, with stale entries
         self._context = contextvars.copy_context()  # with what the team's modules have set
+        self._loading = Loading(self._journal, self.ways, self._context, self._on_load)
         self.runs: dict[int, Run] = {}
         self._ended: deque[Run] = deque()  # whose subprocesses have yet to be ended
         self._stopping: list[Run] = []
@@ -101,11 +102,18 @@ class Slots:
     def _fill(self) -> None:
         runs, unloaded = self.runs, []
         with self._lock:
-            while self._order and len(runs) < self._slots and not self._rests_until:
+            while self._order and len(runs) < self._slots:
+                if self._rests_until or self._loading.has_main_thread:
+                    break
                 if not (run := self._waiting.pop(id := heapq.heappop(self._order)[1], None)):
                     continue
-                if (loader := run.job.loader) and not self._loading.may_start(run, loader):
+                if run.job.loader and not self._loading.may_start(run, not runs):
+                    self._till.loading = self._loading.job
                     unloaded.append(run)
+                    continue
+                if run.grant.urgency & ONLY_LOADS:
+                    run.release()
+                    self._journal.tell(Ended(id, monotonic(), Happened.DENIED, cause=Cause.PREEMPTED))
                     continue
                 run.started_at = monotonic()
                 self._journal.write(Started(id, run.started_at))
@@ -124,6 +132,21 @@ class Slots:
             for run in unloaded:
                 self._waiting[run.id] = run
                 heapq.heappush(self._order, (-run.grant.urgency, run.id))
+
+    def _on_load(self, job: Job, outcome: contextvars.Context | str) -> None:
+        self.collect_spent()
+        self._till.loading = 0
+        if isinstance(outcome, str):
+            for run in [run for run in self._waiting.values() if key_of(run.job) == key_of(job)]:
+                self._waiting.pop(run.id).release()
+                self._journal.write(failed_load(run.id, monotonic(), outcome))
+                outcome = outcome.partition("\n")[0]
+            self._journal.ring()
+        else:
+            for context in self._context, *(run.context for run in self._waiting.values()):
+                for variable, value in outcome.items():
+                    context.run(variable.set, value)
+        self.ways.soon(self._fill)
 
     def stop(self, run: Run, end: Ended | None = None) -> None:
         """Hold the lock. What it gives from now on is ignored: it may catch the stop, and make up a score."""

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Coroutine
+from functools import partial
 from time import monotonic
 from typing import Any
 
@@ -37,21 +38,29 @@ class Ways:
     def __init__(self, shared: SharedLoop, calls: Calls, finish: Finish, is_inline: bool) -> None:
         self._shared, self._loop, self._calls, self._finish = shared, shared.loop, calls, finish
         self._is_inline, self._main = is_inline, threading.get_ident()
-        self._inline = queue.SimpleQueue[Run]()
+        self._inline = queue.SimpleQueue[Callable[[], None]]()  # for the main thread
         self._stoppable: Run | None = None  # by the signal
         asyncio.set_event_loop(self._loop)
         signal.signal(STOP_SIGNAL, self._on_signal)
         signal.signal(NUDGE_SIGNAL, lambda *_: time.sleep(0.02))
 
     def serve(self) -> None:
-        while not self._is_inline:
-            self._loop.run_forever()  # a rollout may stop it
         while True:
-            run = self._inline.get()
-            run.context.run(self._run_inline, run)
-            while run.task and not run.has_ended:
-                with contextlib.suppress(RuntimeError):
-                    self._loop.run_until_complete(run.task)
+            while not self._is_inline and self._inline.empty():
+                self._loop.run_forever()  # a rollout may stop it
+            self._inline.get()()
+
+    def call_on_main(self, work: Callable[[], None]) -> None:
+        """While no rollout runs. The event loop stands still meanwhile."""
+        self._inline.put(work)
+        if not self._is_inline:
+            self._loop.call_soon_threadsafe(self._loop.stop, context=_NOBODYS)
+
+    def _serve_inline(self, run: Run) -> None:
+        run.context.run(self._run_inline, run)
+        while run.task and not run.has_ended:
+            with contextlib.suppress(RuntimeError):
+                self._loop.run_until_complete(run.task)
 
     def soon(self, work: Callable[[], None]) -> None:
         """Do what may start rollouts. While the loop is blocked it waits, so that they can be recalled."""
@@ -62,7 +71,7 @@ class Ways:
 
     def start(self, run: Run) -> None:
         if self._is_inline:
-            self._inline.put(run)
+            self._inline.put(partial(self._serve_inline, run))
         elif not run.job.is_async:
             try:
                 threading.Thread(target=self._in_thread, args=[run], name=THREAD_NAME, daemon=True).start()
