@@ -44,6 +44,7 @@ def replica_with(jobs: int, rollouts: int) -> Replica:
     entry = Entry("job", StoredSpec.of(Spec(rollouts // PER_SHARD, 3600, **spec)), 0, 1)
     for key in range(jobs):
         replica.on_copy(Copy(key, entry, [], Reports(), Note(), 0), 0)
+        replica.state.jobs[key].adopt(1)
     return replica
 
 

@@ -13,7 +13,7 @@ import numpy as np
 from clippool.model.draws import packed_runners
 from clippool.model.spec import key_of
 from clippool.protocol.draws.batches import HEAD, Outcome
-from clippool.protocol.messages import GetMap, Map, ReadJob, Write, decode_envelope, encode
+from clippool.protocol.messages import Adopt, GetMap, Map, ReadJob, ReadTable, Write, decode_envelope, encode
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.names import distinct
 from clippool.server.network import TcpNetwork
@@ -49,11 +49,13 @@ class Leader:
         return await answer
 
     async def learn(self, job_id):
-        """Waits until every replica has the job."""
+        """Waits until every replica has the job, and has adopted its empty table."""
         for reducer in self._map.placement_of(key := key_of(job_id)).reducers:
             read = ReadJob(self._map.version, key, "entry")
             while not (entry := getattr(await self._call(reducer, read), "entry", None)):
                 await asyncio.sleep(0.05)
+            adopt = Adopt(self._map.version, [ReadTable(key, entry.nonce, 0, EPOCH)])
+            assert (await self._call(reducer, adopt)).outcomes == bytes([Outcome.TAKEN])
         self._nonces[key] = entry.nonce
 
     async def keep_asking(self, waits_s):

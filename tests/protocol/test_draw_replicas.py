@@ -10,14 +10,14 @@ from msgspec.structs import replace
 
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import Runner
+from clippool.model.draws import ADOPTION_FORMAT, Runner
 from clippool.model.fleet import Verdict
 from clippool.model.note import Note, RedoRequest
 from clippool.model.provenance import LostDraw
 from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import Metric
 from clippool.protocol.consensus.state import State
-from clippool.protocol.draws.answers import on_claim, on_get_draws
+from clippool.protocol.draws.answers import on_adopt, on_claim, on_get_draws
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading, held_in
 from clippool.protocol.draws.intake import take_write
@@ -28,6 +28,7 @@ from clippool.protocol.job.redo_history import history_of
 from clippool.protocol.messages import (
     Accept,
     Accepted,
+    Adopt,
     Claim,
     Copy,
     Decide,
@@ -35,6 +36,7 @@ from clippool.protocol.messages import (
     Nothing,
     Promise,
     ReadJob,
+    ReadTable,
     Reject,
     Write,
     decode_record,
@@ -63,7 +65,7 @@ from tests.protocol.written import (
     write_of,
 )
 
-TAKEN, RETRY, FENCED, STALE, CLOSED, MALFORMED, NO_ROOM = Outcome
+TAKEN, RETRY, FENCED, STALE, CLOSED, MALFORMED, NO_ROOM, BEHIND = Outcome
 SPEC = {"task": "t:run", "rollouts_per_shard": 2, "value_range": (0, 1), "close": "auto", "min_coverage": 0.5}
 
 
@@ -80,7 +82,17 @@ class Cluster(plain.Cluster):
             mail += super()._turn(name)
         return mail + (super()._turn(name) if self.replicas[name].out.changed else [])
 
-    def write(self, names, rows=(), version=None, **more):
+    def adopt(self, name, epoch, checksum=None, key=KEY):
+        """By default, the table that it has."""
+        replica = self.replicas[name]
+        own = replica.state.jobs[key].table.draws.drawn_checksum
+        adopt = Adopt(self.map.version, [ReadTable(key, 1, own if checksum is None else checksum, epoch)])
+        return Outcome(*on_adopt(replica, adopt, self.now).outcomes)
+
+    def write(self, names, rows=(), version=None, adopts=True, **more):
+        for name in names if adopts else ():
+            if self.job(name) and self.job(name).table.draws.adopted < more.get("epoch", 1):
+                self.adopt(name, more.get("epoch", 1))
         write = write_of(version or self.map.version, Part(KEY, 1, rows)._replace(**more))
         return [Outcome(*take_write(self.replicas[name], write, self.now).outcomes) for name in names]
 
@@ -126,9 +138,13 @@ def test_a_replica_that_has_promised_an_epoch_refuses_older_ones_even_after_a_re
     assert cluster.replayed(A).table.draws.promised == 2
 
 
-def test_a_write_of_a_later_epoch_raises_the_promise_and_that_is_logged_even_with_no_rows():
+@pytest.mark.parametrize("is_upgrading", [False, True])
+def test_a_later_epoch_that_is_written_in_raises_the_promise_and_that_is_logged_with_no_rows(is_upgrading):
     cluster = Cluster.with_job()
-    assert cluster.write([A], epoch=5) + cluster.write([A], [Row(0)], epoch=4) == [TAKEN, FENCED]
+    if is_upgrading:
+        cluster.replicas[A].adopt(replace(cluster.map, known_format=ADOPTION_FORMAT - 1))
+    assert cluster.write([A], epoch=5, adopts=not is_upgrading) == [TAKEN]
+    assert cluster.write([A], [Row(0)], epoch=4) == [FENCED]
     assert cluster.replayed(A).table.draws.promised == 5
 
 
@@ -136,6 +152,7 @@ def test_notes_are_taken_and_logged_with_their_jobs_part_and_a_claim_gives_them_
     cluster, note = Cluster.with_job(), Note(rollouts_run={7: 3})
     cluster.claim(A, 2), cluster.claim(B, 3)
     for name in A, B:
+        cluster.adopt(name, 2)
         write = write_of(cluster.map.version, Part(KEY, 1, epoch=2))
         write.notes = {KEY: [note]}
         take_write(cluster.replicas[name], write, cluster.now)
@@ -148,6 +165,7 @@ def test_notes_are_taken_and_logged_with_their_jobs_part_and_a_claim_gives_them_
 def test_a_replica_logs_no_note_of_a_job_that_it_lacks_since_that_may_have_been_deleted():
     cluster, notes = Cluster.with_job(), [Note(spent={1: {"dollars": 3.0}})]
     write = write_of(cluster.map.version, Part(KEY, 1))
+    cluster.adopt(A, 1)
     write.notes = {KEY: notes, KEY + 1: notes}
     take_write(replica := cluster.replicas[A], write, cluster.now)
     assert replica.out.records[-1].notes == {KEY: notes}
@@ -231,6 +249,9 @@ def test_each_job_of_a_write_has_its_own_outcome_and_only_what_was_taken_is_logg
     replica = cluster.replicas[A]
     for key, spec in (1, SPEC | wide), (2, SPEC), (3, {}), (4, SPEC):
         replica.on_copy(Copy(key, plain.entry_of(**spec), [], Reports(), Note(), 0, promised=key), 0)
+    for key in 1, KEY:
+        cluster.adopt(A, 1, key=key)
+    cluster.adopt(A, 9, key=4)
     parts = [
         Part(2, 1, [Row(0, uri=b"fenced")]),
         Part(1, 1, [Row(0, scores=(1, 70), uri=b"one")], metrics=2),
@@ -250,6 +271,7 @@ def test_a_write_runs_no_python_for_each_job_or_row():
         replica, counted = (cluster := Cluster()).replicas[A], []
         for key in range(jobs):
             replica.on_copy(Copy(key, plain.entry_of(**SPEC, shards=100), [], Reports(), Note(), 0), 0)
+            cluster.adopt(A, 1, key=key)
         for stage in GRANTED, SCORED:
             parts = [
                 Part(key, 1, scores(range(rows), stage=stage, uri=b"uri"), [(0, 0, 1)]) for key in range(jobs)
@@ -294,6 +316,7 @@ def test_a_write_must_name_the_jobs_nonce_and_generation():
 def test_no_mangled_write_raises_and_a_replay_gives_the_same_table():
 
     cluster, random, outcomes = Cluster.with_job(close="hold"), Random(0), set()
+    cluster.adopt(A, 2)
     for _ in range(2000):
         epoch, at = cluster.job(A).table.draws.promised or 1, random.randrange(8)
         part = Part(
@@ -306,7 +329,7 @@ def test_no_mangled_write_raises_and_a_replay_gives_the_same_table():
         outcomes.update(
             take_write(cluster.replicas[A], Write(write.version, *columns, write.runners), 0).outcomes
         )
-    assert outcomes == {TAKEN, RETRY, FENCED, CLOSED, MALFORMED}
+    assert outcomes == {TAKEN, RETRY, FENCED, CLOSED, MALFORMED, BEHIND}
     live, replayed = cluster.job(A).table.draws, cluster.replayed(A).table.draws
     assert (live.sealed(), live.promised) == (replayed.sealed(), replayed.promised)
 
@@ -548,6 +571,7 @@ def test_no_result_rests_on_a_banned_workers_draw_though_only_one_replica_knows_
 
 def test_a_write_with_an_unreadable_runner_changes_nothing():
     cluster = Cluster.with_job()
+    cluster.adopt(A, 1)
     write = write_of(cluster.map.version, Part(KEY, 1, [Row(0)], [], 1))
     runners, write.runners = write.runners, dict.fromkeys(write.runners, b"\xc1")
     assert [*take_write(cluster.replicas[A], write, 0).outcomes] == [MALFORMED]
@@ -561,6 +585,6 @@ def test_a_lifted_seal_begins_no_generation_for_the_next_leader():
     for name in NAMES:
         cluster.replicas[name].on_decide(Decide(KEY, 1, RedoDecision()), 0)
     cluster.redo([(0, 0)])
-    loaded = Reading(cluster.job(A).entry, 2, [cluster.claim(name, 2) for name in (A, B)]).loaded()
+    loaded = Reading(cluster.job(A).entry, [cluster.claim(name, 2) for name in (A, B)]).loaded()
     assert (len(cluster.job(A).redos), loaded.generation) == (2, 1)
     assert cluster.write([A], [Row(0)], epoch=2, generation=loaded.generation) == [TAKEN]

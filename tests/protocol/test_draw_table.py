@@ -71,6 +71,29 @@ def test_it_holds_what_a_plain_dict_does(seed):
     assert (whole(other), other.sums(), other.checksum) == (whole(table), table.sums(), table.checksum)
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_dropping_the_rows_at_odds_with_another_table_and_merging_it_gives_that_table(seed):
+    random = Random(seed)
+    rollouts = random.choice((1, 5, 65, 200))
+    shared, *extras = (
+        [random_row(random, rollouts) for _ in range(random.choice((0, 3, 150)))] for _ in "abc"
+    )
+    own, theirs = new_table(rollouts), new_table(rollouts)
+    for table, extra in zip((own, theirs), extras, strict=True):
+        table.merge(packed(shared + extra))
+    own.merge_ages(write_of(1, Part(0, 0, ages=[(at, at % 2, 1) for at in range(rollouts)])).ages)
+    frozen, before = own.sealed(), whole(own)
+    at_odds = own.at_odds(np.arange(own.blocks), whole(theirs).array)
+    assert set(at_odds.tolist()) <= {row.rollout for row in extras[0]} | {row.rollout for row in extras[1]}
+    own.drop_written(at_odds)
+    assert not own.ages()
+    own.merge(whole(theirs))
+    facts = [(whole(one), one.sums(), one.drawn_checksum, one.copy_bytes) for one in (own, theirs)]
+    assert facts[0] == facts[1] and frozen.whole() == before
+    if theirs.count:
+        assert own.completion().is_complete.tolist() == theirs.completion().is_complete.tolist()
+
+
 def test_the_same_rows_win_as_in_the_models_merge():
     random, table = Random(0), new_table(30)
     rows = [random_row(random, 30) for _ in range(2000)]

@@ -119,7 +119,7 @@ def test_a_frozen_table_refuses_every_change():
     frozen = table.frozen()
     for call in (
         frozen.clear,
-        lambda: frozen.forget_sent(bytes(4)),
+        lambda: frozen.forget(bytes(4), True),
         lambda: frozen.gather(bytes(4), b"", 0, True),
         lambda: frozen.merge(b"", b"", b"", bytes(AGE.itemsize), {}, *CODES),
     ):

@@ -130,7 +130,9 @@ def fuzz_sent(seed, rounds):
             placings = place((table,), *columns, b"", dict(draws.runners), *CODES, conflicts)
             placed += np.frombuffer(placings, PLACING)["status"][0] != MALFORMED
         with suppress(ValueError):
-            table.forget_sent(mangled(random, np.array(random.choices(range(6)), "<u4").tobytes()))
+            table.forget(
+                mangled(random, np.array(random.choices(range(6)), "<u4").tobytes()), random.random() < 0.7
+            )
         copy, held = Rows(6, ranges), table.gather(EVERY.astype("<u4").tobytes(), b"", True, False)
         rows = np.frombuffer(held[0], DRAW)
         copy.merge(*held[:3], b"", dict.fromkeys(rows["runner"].tolist()), *CODES)

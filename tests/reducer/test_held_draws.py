@@ -12,7 +12,7 @@ from clippool.model.spec import key_of
 from clippool.model.stop import Goal
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.job.comparing import from_bitmap
-from clippool.protocol.messages import Claim, Claimed, Written
+from clippool.protocol.messages import Adopt, Claim, Claimed, ReadTable, Written
 from clippool.protocol.reports import values
 from clippool.reducer.jobs import place_of
 from clippool.stopping import order_of
@@ -61,7 +61,15 @@ class Leader(test_single_rollouts.Team):
         answers = await self.ask(send)
         return [] if isinstance(answers, ClippoolError) else answers
 
-    async def write(self, rows=(), to=(), **more):
+    async def adopt(self, epoch):
+        """Each replica that is behind adopts the table that it has."""
+        for name, job in self.holders().items():
+            if job.entry and (draws := job.table.draws).adopted < epoch:
+                table = ReadTable(job.key, self.nonce, draws.drawn_checksum, epoch)
+                await self._send(lambda version, table=table: Adopt(version, [table]), [name])
+
+    async def write(self, rows=(), to=(), adopts=True, **more):
+        await self.adopt(more.get("epoch", 1) * adopts)
         part = Part(key_of(self.job), self.nonce, rows)._replace(**more)
         answers = await self._send(lambda version: write_of(version, part), to)
         return [Outcome(*one.outcomes) for one in answers if isinstance(one, Written)]

@@ -1,4 +1,4 @@
-"""A leader reads a large job, and writes back what its replicas differ in, a slice at a time."""
+"""A leader reads a large job, and its replicas copy what they differ in, a slice at a time."""
 
 import numpy as np
 import pytest

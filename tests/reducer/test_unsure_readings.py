@@ -1,4 +1,4 @@
-"""A new leader writes back the readings of meters that only some replicas have, as it does rows."""
+"""A new leader has replicas copy the readings of meters that only some have, as it does rows."""
 
 import pytest
 from msgspec.structs import replace

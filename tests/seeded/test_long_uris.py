@@ -52,13 +52,19 @@ def test_a_new_leader_takes_over_scores_whose_uris_only_one_replica_had_room_for
             for name in "n1/0", "n2/0":
                 state = self._world.processes[name].reducer.state
                 state.most_cells, state.oldest_job_share = 1, 0
-            with self.dropping("Pull"), self.dropping("Write", by="n0"), self.dropping(*unheard, to="n2"):
+            with (
+                self.dropping("Fingerprints"),
+                self.dropping("Write", by="n0"),
+                self.dropping(*unheard, to="n2"),
+            ):
                 await self.until(lambda: len(self.only_on_n0(Stage.SCORED)) >= 4)
+                self.lone = self.only_on_n0(Stage.SCORED)
                 self.lead("n1")
                 await self.more_scores(20)
 
         def expect(self, found):
             assert {len(row.uri) for row in found if row.stage == Stage.SCORED} == {0, 2000}
+            assert {row.stage for row in found if (row.rollout, row.draw) in self.lone} == {Stage.SCORED}
 
     lengthen_uris(monkeypatch, 2000)
     assert run_schedule(1, kind=WithOneRoomyReplica)["results checked"]

@@ -30,6 +30,9 @@ class JobListener(Protocol):
         `versions` and `deadline_s` are as in `Note`.
         """
 
+    def on_promised(self, entry: Entry, promised: int) -> None:
+        """A replica has promised this epoch, which may be another leader's."""
+
     def on_closed(self, job: str) -> None: ...
 
 
@@ -40,6 +43,7 @@ class Announcement(msgspec.Struct):
     closed: list[str]
     deadlines_s: dict[str, float] = {}  # of the jobs whose deadlines were lengthened
     versions: dict[str, list[str]] = {}  # of the jobs whose teams have allowed any
+    promised: dict[str, int] = {}  # the epochs of the jobs that have been claimed
 
 
 class _Audience:
@@ -62,7 +66,7 @@ class Announcer:
     def listen(self, listener: JobListener) -> None:
         reducer, self._listener = self._reducer, listener
         reducer.driver.on_decided.append(self._on_decided)
-        reducer.replica.on_loosened = self._announce_soon
+        reducer.replica.on_loosened = reducer.replica.on_leader_needed = self._announce_soon
         self._peers.handle_extension("announce", self._on_announcement)
         for key, job in reducer.state.jobs.items():
             if job.entry:
@@ -115,6 +119,8 @@ class Announcer:
                         news.deadlines_s[job_id] = job.notes.deadline_s
                     if job.notes.versions:
                         news.versions[job_id] = sorted(job.notes.versions)
+                    if job.table.draws.promised:
+                        news.promised[job_id] = job.table.draws.promised
                 elif key in state.unarchived or key in self._reducer.ports.archive:
                     news.closed.append(job_id)
             try:
@@ -139,6 +145,8 @@ class Announcer:
             if deadline_s := news.deadlines_s.get(entry.id, 0):
                 self._reducer.tasks.once((entry.id, deadline_s), self._secure_deadline, entry.id, deadline_s)
             self._listener.on_job(entry, generation, frozenset(news.versions.get(entry.id, ())), deadline_s)
+            if promised := news.promised.get(entry.id):
+                self._listener.on_promised(entry, promised)
         for job_id in news.closed:
             self._listener.on_closed(job_id)
         return self._term

@@ -47,6 +47,9 @@ class DrawStore:
         self._writer.write(changes)
         self._send()
 
+    def epoch_of(self, token: int) -> int:
+        return self._writer.epoch_of(token)
+
     def is_clogged(self) -> bool:
         return self._writer.is_clogged()
 

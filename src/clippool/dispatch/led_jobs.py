@@ -133,6 +133,11 @@ class LedJobs:
             if job.generation is not None:
                 self._reload(token, job)
 
+    def on_promised(self, job_id: str, promised: int) -> None:
+        """A write would tell it too that another leader has fenced the job, but it may have none to make."""
+        if (token := self.token_of(job_id)) is not None and self._store.epoch_of(token) < promised:
+            self.on_lost(token, Outcome.FENCED)
+
     def on_closed(self, job_id: str) -> None:
         if (token := self._tokens.pop(job_id, None)) is not None:
             del self._jobs[token]

@@ -175,6 +175,10 @@ class Scheduling(Operators):
             leader.jobs.on_open(entry, generation)
             leader.jobs.on_loosened(entry.id, versions, deadline_s)
 
+    def on_promised(self, entry: Entry, promised: int) -> None:
+        if leader := self.leaders.get(entry.spec.task or ""):
+            leader.jobs.on_promised(entry.id, promised)
+
     def on_closed(self, job: str) -> None:
         for leader in list(self.leaders.values()):
             leader.jobs.on_closed(job)

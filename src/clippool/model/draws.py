@@ -4,7 +4,7 @@ A *draw* is one run of one rollout. Its row is keyed by its rollout's number and
 rollout's grants from 0. The row is saved as GRANTED before its worker hears of it, and again when it ends.
 Of two rows with one key, the later stage wins, then the higher epoch, then the greater seconds and text.
 An end is written only for a grant that is on a quorum, so no other grant of that number is ever sent. A
-row never changes as it is copied, and replicas may pass rows to each other whatever they have promised.
+row never changes as it is copied, and one that a later leader did not read is dropped: see `job.adoption`.
 
 A rollout is *complete* once one of its draws is SCORED and every earlier one is DENIED, LOST or void.
 That draw counts, and the LOST ones before it are the rollout's lost draws.
@@ -35,6 +35,7 @@ from clippool.model.spec import key_of
 from clippool.model.text_spans import gather_text
 
 DRAWS_FORMAT = 14
+ADOPTION_FORMAT = 15  # an earlier release merges the rows of all leaders
 IS_SHORT = 2  # is added to the `suspect` of a summary that is not full. See `model.summaries`
 WAIVES, WITHDRAWN = 1, int(Cause.UNACCOUNTED)  # the second is a withdrawal's `cause`
 
@@ -193,6 +194,12 @@ def text_sizes(rows: DrawRows) -> NDArray[np.intp]:
 
 def are_sent(rows: DrawRows) -> NDArray[np.bool_]:
     found: NDArray[np.bool_] = rows["suspect"] >= int(Sent.ROW)
+    return found
+
+
+def are_written(rows: DrawRows) -> NDArray[np.bool_]:
+    """Whether each is by one of its own job's leaders."""
+    found: NDArray[np.bool_] = (rows["epoch"] > 0) & ~are_sent(rows)
     return found
 
 

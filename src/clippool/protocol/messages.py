@@ -156,6 +156,9 @@ class HeldDraws(msgspec.Struct, array_like=True, gc=False):
     watched_s: float = 0  # for so long, it has had a leader and would have kept any age that came
     age_s: float = 0  # the job's
     lengths: bytes = b""  # of the first scores, as `model.lengths` has them
+    adopted: int = 0  # this and the next are as its `DrawTable` has them, from `ADOPTION_FORMAT` on
+    checksum: int = 0
+    era: int = 0  # its map's `accept_loss_before`. Lost disks may have adopted any epoch of an earlier era
 
 
 class Claimed(Message, tag=143):
@@ -165,8 +168,27 @@ class Claimed(Message, tag=143):
     runners: dict[int, Runner] = {}  # of all their rows, which come with none
 
 
+class ReadTable(msgspec.Struct, array_like=True, gc=False):
+    """What a quorum's answers to a `Claim` agreed on."""
+
+    key: int
+    nonce: int
+    checksum: int  # as in `HeldDraws`
+    adopted: int  # its label from now on: the claim's epoch, with the era as the high half
+
+
+class Adopt(Message, tag=146):
+    """A replica takes a leader's writes only once it holds the table that this leader read.
+
+    Answered by `Written`, and logged with the tables that it adopted.
+    """
+
+    version: int
+    tables: list[ReadTable]
+
+
 class GetDraws(Message, tag=144):
-    """Answered by `GotDraws`, or `Nothing`."""
+    """From a leader of release 0.16, in a rolling upgrade. Answered by `GotDraws`, or `Nothing`."""
 
     version: int
     key: int
@@ -224,6 +246,7 @@ class Promise(Message, tag=6):
     draws_next: int = 0  # if not 0, it has more from this rollout on, and the promise does not count yet
     draw_sums: bytes = b""
     ages: bytes = b""  # as AGE, of its open draws
+    adopted: int = 0  # as its `DrawTable` has it
 
 
 class Accept(Message, tag=7):
@@ -371,6 +394,7 @@ class JobState(Message, tag=14):
     knows_workers: bool = False  # it has had a report from one of those that were asked about
     quiet_s: float = math.inf  # since its table last changed
     errors: Errors | None = None  # with "progress"
+    adopted: int = 0  # as its `DrawTable` has it, if the answer tells of rows
 
 
 class Watch(Message, tag=15):
@@ -428,6 +452,10 @@ class Copy(Message, tag=20):
     # With the register: `Outranked.workers`, as uint64.
     outranked_workers: bytes = b""
     promised: int = 0  # the epoch of the job's latest leader
+    adopted: int = 0  # as its `DrawTable` has it. See `job.adoption` for the rest
+    first_block: int = 0
+    draw_sums: bytes = b""  # of its blocks from that one on
+    replaced: bytes = b""  # only in a log: the rollouts whose leaders' rows go first, as uint32
 
 
 class Fingerprints(Message, tag=21):
@@ -463,12 +491,14 @@ class Reconcile(Message, tag=22):
 class Pull(Message, tag=23):
     """(key, step, bitmap of the shards held). Each job known is answered by a `Copy` or a `Decide`.
 
-    With no bitmap, it asks only for a job that is at a later step.
+    With no bitmap, it asks only for a job that is at a later step, or has adopted a later epoch.
     """
 
     jobs: list[tuple[int, int, bytes]]
     hints: dict[int, bytes] = {}  # by key, as in `Prepare`
     draw_sums: dict[int, bytes] = {}  # likewise
+    # By key: the asker's `adopted`, then that of any table that it is partway through, and its next rollout.
+    adopted: dict[int, tuple[int, int, int]] = {}
 
 
 class Recover(Message, tag=24):
@@ -605,14 +635,14 @@ class Checkpoint(Message, tag=34):
 
 Record = (
     Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
-    | WithBlob | Piece | Withdraw | Thinned | Write | Claim
+    | WithBlob | Piece | Withdraw | Thinned | Write | Claim | Adopt
 )  # fmt: skip
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
     | WithBlob | GetPiece | Piece | Fenced | Coming | Drain | Drained | Letters
-    | Write | Written | Claim | Claimed | GetDraws | GotDraws
+    | Write | Written | Claim | Claimed | Adopt | GetDraws | GotDraws
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder(enc_hook=as_dict).encode

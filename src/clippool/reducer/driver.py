@@ -15,7 +15,7 @@ from clippool.protocol.consensus.proposer import Proposer
 from clippool.protocol.consensus.refused_ids import RefusedIds
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.rounds import Round
-from clippool.protocol.draws.answers import on_claim, on_get_draws
+from clippool.protocol.draws.answers import on_adopt, on_claim, on_get_draws
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.intake import refusal, take_write
 from clippool.protocol.ingest.intake import take_frames
@@ -27,6 +27,7 @@ from clippool.protocol.messages import (
     Accepted,
     Ack,
     AddNote,
+    Adopt,
     Append,
     Claim,
     Claimed,
@@ -122,6 +123,7 @@ class Driver:
         steps: dict[type, Callable[[str, Any, Reply, float], None]] = {
             AddNote: answer(replica.on_note),
             Write: answer(self._take_write),
+            Adopt: answer(partial(on_adopt, replica)),
             GetDraws: answer(partial(on_get_draws, replica)),
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
@@ -159,6 +161,7 @@ class Driver:
             more = on_claim(self.replica, some, self._now())
             claimed.jobs |= more.jobs
             claimed.runners |= more.runners
+        self.gaps.on_claimed(claim.epochs)
         await self.durable()
         return claimed
 

@@ -27,8 +27,8 @@ async def ask_saved(
     """
 
     def likeness(states: list[JobState], one: JobState) -> Hashable:
-        if one.step != states[0].step:
-            return one.step
+        if step_of(one) != step_of(states[0]):
+            return step_of(one)
         own = shown([one])
         return None if shown([one, *states]) == own else (own,)
 
@@ -42,5 +42,6 @@ async def ask_saved(
     return states
 
 
-def step_of(state: JobState) -> int:
-    return state.step
+def step_of(state: JobState) -> tuple[int, int]:
+    """With its table's epoch, since only tables of one epoch may be merged."""
+    return state.step, state.adopted

@@ -6,14 +6,19 @@ Each also asserts that its events really happened, in `expect`. Jobs are led by 
 import asyncio
 import math
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from clippool.dispatch.claiming import Claims
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
-from clippool.model.draws import Stage
+from clippool.model.draws import ADOPTION_FORMAT, Stage
+from clippool.protocol.consensus.proposer import Proposer
 from clippool.protocol.placement.partitions import node_of
 from clippool.scheduler.silence import RESTART_LEASE_S
+from clippool.wire.fleet import Happened
 from tests.seeded.fakes import Weather
 from tests.seeded.tasks.history import TASK, History
 from tests.seeded.tasks.nodes import leaders_of
@@ -133,7 +138,7 @@ class ScoreIsOnOneDiskAtATakeover(History):
 
     async def unfold(self):
         await self.begin(3, 1, shards=12, gate=1)
-        with self.dropping(*GOSSIP):
+        with self.dropping("Fingerprints"):
             with self.dropping("Write"):
                 await self.until(lambda: self.only_on_n0(Stage.SCORED))
                 self.stop("n2")
@@ -146,7 +151,7 @@ class ScoreIsOnOneDiskAtATakeover(History):
         assert not losses(rows)
 
 
-class RerunFinishesBeforeTheFirstScoreTurnsUp(History):
+class ScoresOnOneDiskReturnAfterTheirReruns(History):
     """A worker's last scores reach one replica, which is then away until their reruns have been scored."""
 
     async def unfold(self):
@@ -164,6 +169,98 @@ class RerunFinishesBeforeTheFirstScoreTurnsUp(History):
         await self._recover()
         await asyncio.sleep(3)
         await self._teams.close(self.story)
+
+    def expect(self, rows):
+        assert (
+            sum(row.stage == Stage.LOST and row.run.ended_as(Happened.SCORED) for row in rows if row.run) > 3
+        )
+
+
+class LossesOnOneDiskReturnWhileTheirDrawsRun(History):
+    """A leader gives up living workers, and saves that on its own replica. Another adopts their draws."""
+
+    async def unfold(self):
+        self.lead("n0")
+        await asyncio.sleep(1)
+        self.workers = [self._fleet.add(shape=(1, 8), gate=1, slowness=40)]
+        self.story = await self._teams.submit({"shards": 1, "rollouts_per_shard": 8, "redundancy": "none"}, 1)
+        await self.until(lambda: sum(bool(run.begun) for run in self.story.runs.values()) == 8)
+        self._fleet.add(shape=(1, 1), gate=0)  # or the leader would think that it had gone deaf itself
+        await asyncio.sleep(1)
+        with self.dropping("Write", "Letters", "Claim", *GOSSIP, by="n0"), self.dropping("Letters", to="n0"):
+            await self.until(lambda: self.only_on_n0(Stage.LOST))
+            self.lone = self.only_on_n0(Stage.LOST)
+            await asyncio.sleep(SYNC_S)
+            self.stop("n0")
+        self.lead("n1")
+        await self.until(lambda: self.lone <= self.story.open_in.keys())
+        self.power_on("n0")
+        await self._recover()
+        await asyncio.sleep(3)
+        self.lead("n2")
+        await asyncio.sleep(3)
+        await self._teams.cancel(self.story)
+
+    def expect(self, rows):
+        assert any(row.stage == Stage.GRANTED and (row.rollout, row.draw) in self.lone for row in rows)
+        assert not losses(rows)
+
+
+class UpgradeEndsUnderALeader(History):
+    """Its replicas have adopted nothing, and from then on they take no write unless they have."""
+
+    async def unfold(self):
+        await self._recover()
+        self._world.change_map(lambda latest: replace(latest, known_format=ADOPTION_FORMAT - 1).hold())
+        await self.begin(3, 1, shards=12)
+        assert self.adopted() == {0}
+        self._world.change_map(lambda latest: latest.end_hold())
+        await self.until(lambda: 0 not in self.adopted())
+
+    def adopted(self):
+        return {job.table.draws.adopted for job in self.replicas()}
+
+    def expect(self, rows):
+        assert not losses(rows)
+
+
+class ClaimIsLeftHalfDoneInAnIdleJob(History):
+    """A replica promises a leader that then dies, and copies rows. Reads need it once another is down."""
+
+    async def unfold(self):
+        await self.begin(1, 0.2, shards=2, close="hold")
+        with self.dropping("Write", *GOSSIP, to="n1"):
+            await self.until(lambda: len(self.story.ends) == self.story.rollouts)
+            await asyncio.sleep(1)
+            (behind := self.replicas()[1].table.draws).promise(9)
+        await self.until(lambda: not behind.is_sure)
+        self.stop("n2")
+        await asyncio.sleep(1)
+        self.progress = (await self._teams.read(self.story)).progress
+        self.power_on("n2")
+        await self._teams.close(self.story)
+
+    def expect(self, rows):
+        assert self.progress.rollout_coverage == 1
+
+
+class PassingLeaderAdoptsAJobThatIsOver(History):
+    """It dies before it says so again, and the job's own leader has nothing left to write."""
+
+    async def unfold(self):
+        await self.begin(1, 0.2, shards=2)
+        with patch.object(Proposer, "_review", lambda *_, **__: None):
+            await self.until(lambda: all(job.ending.is_over for job in self.replicas()))
+            await self._world.call(lambda reducer: Claims(reducer).claim(self.story.entry), "n1/0")
+        await self.until(lambda: self.story.closed)
+
+    def expect(self, rows):
+        assert self.story.closed.job.result.closed_by == "all_shards"
+
+
+class FirstDrawEndsAfterItsCopy(History):
+    async def unfold(self):
+        await self.begin(4, 0.3, shards=12, slots=8, redundancy="replicate:2")
 
     def expect(self, rows):
         assert max(Counter(row.rollout for row in rows if row.stage == Stage.SCORED).values()) == 2

@@ -56,6 +56,10 @@ class History(TaskSchedule):
     def verdicts(self, stage):
         return [key for key, own in self.story.verdicts.items() if any(one.stage == stage for one in own)]
 
+    def replicas(self):
+        processes = self._world.processes
+        return [processes[name].reducer.state.jobs[self.story.key] for name in sorted(processes)]
+
     def only_on_n0(self, stage):
         """The draws whose rows of this stage are on n0, and not on n1."""
         tables = (

@@ -4,6 +4,7 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 from clippool.dispatch import leader, port
+from clippool.dispatch.claiming import Claims
 from clippool.dispatch.leadership import Leadership
 from clippool.dispatch.scheduling import Scheduling
 from clippool.reducer import contained
@@ -38,15 +39,23 @@ def leaders_of(world, task):
 
 
 @contextmanager
-def watched(world, on_changes):
+def watched(world, oracle):
     """A reducer would carry on after a bug in its scheduler, which would hide it."""
 
     class Checked(Scheduler):
         def turn(self, now):
             if changes := super().turn(now):
-                on_changes(self, changes, now)
+                oracle.on_changes(self, changes, now)
             self.check()
             return changes
+
+        def add(self, loaded, now):
+            oracle.on_added(self, loaded.token)
+            super().add(loaded, now)
+
+        def on_saved(self, jobs, number, now):
+            oracle.on_saved(self, jobs.tolist(), number)
+            super().on_saved(jobs, number, now)
 
         def answers(self, now):
             if len((sent := super().answers(now)).links):
@@ -58,5 +67,14 @@ def watched(world, on_changes):
         failure.__cause__ = None if failure is error else error
         world.scheduler.fail(failure)
 
-    with patch.object(leader, "Scheduler", Checked), patch.object(contained, "note", fail):
+    async def claim(claims, entry, real=Claims.claim):
+        epoch, reading = await real(claims, entry)
+        oracle.on_claimed(epoch, reading.loaded())
+        return epoch, reading
+
+    with (
+        patch.object(leader, "Scheduler", Checked),
+        patch.object(contained, "note", fail),
+        patch.object(Claims, "claim", claim),
+    ):
         yield

@@ -1,7 +1,7 @@
 """Holds what workers are told, and what the replicas hold meanwhile, against the truth."""
 
 import math
-from collections import Counter
+from collections import Counter, deque
 
 import numpy as np
 
@@ -21,6 +21,7 @@ class DrawOracle(DeletionOracle):
         self.convictions = {}  # by worker's name: when every replica had it, if a script has noted that
         self.muddles = Spells(world)  # in which a sound gate and a sound leader may not hear each other
         self._by_token = {}
+        self._unsaved = {}  # by leader and job: verdicts, each after the number of its changes and its draw
 
     def add(self, job_id, submission, forerunner=None):
         story = self.stories[key_of(job_id)] = DrawnStory(job_id, submission, self._world.now, forerunner)
@@ -70,6 +71,21 @@ class DrawOracle(DeletionOracle):
             verdict = Verdict(*said, self._world.now, scheduler.leader_id, name in slow)
             self._world.trace(f"leader: {story.id} draw {key[0]}.{key[1]} on {name}: {verdict}")
             story.verdicts.setdefault(key, []).append(verdict)
+            self._unsaved[scheduler.leader_id, token].append((changes.number, key, verdict))
+
+    def on_claimed(self, epoch, loaded):
+        story, rows = self._by_token[loaded.token], loaded.draws.array
+        for key in rows[["rollout", "draw"]][rows["stage"] == Stage.GRANTED].tolist():
+            story.open_in[key] = max(epoch, story.open_in.get(key, 0))
+
+    def on_added(self, scheduler, token):
+        self._unsaved[scheduler.leader_id, token] = deque()
+
+    def on_saved(self, scheduler, tokens, number):
+        for token in tokens:
+            unsaved = self._unsaved.get((scheduler.leader_id, token))
+            while unsaved and unsaved[0][0] <= number:
+                self._by_token[token].ends.setdefault(*unsaved.popleft()[1:])
 
     # Workers
 

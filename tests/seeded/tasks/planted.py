@@ -1,16 +1,18 @@
 """Mistakes in the path of a draw, planted one at a time to show that the schedules find them."""
 
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.dispatch import claiming
 from clippool.model.draws import Stage
+from clippool.model.spec import FORMAT
 from clippool.protocol.consensus.replica import Replica
-from clippool.protocol.draws import intake
+from clippool.protocol.draws import answers, intake
 from clippool.protocol.draws.batches import Outcome
-from clippool.protocol.draws.claims import Reading
 from clippool.protocol.job import outcome
 from clippool.protocol.reports import drawn, drawn_cells, drawn_fold
 from clippool.scheduler import adopting, ending, matching, silence
@@ -75,9 +77,16 @@ def has_no_fence(real, *args):
     return votes
 
 
-@planted(Reading, "unsure", "early receipt|lost acknowledged score")
-def writes_nothing_back(real, reading):
-    return [rollouts[:0] for rollouts in real(reading)]
+@contextmanager
+def _as_before_adoption():
+    with ExitStack() as patches:
+        for module in answers, claiming, intake:
+            patches.enter_context(patch.object(module, "ADOPTION_FORMAT", FORMAT + 1))
+        yield
+
+
+BUGS["keeps_a_deposed_leaders_scores"] = Bug(_as_before_adoption, "changed end")
+BUGS["keeps_a_deposed_leaders_losses"] = Bug(_as_before_adoption, "older end")
 
 
 @planted(matching, "_deny_omitted", "denied draw began|living worker given up")

@@ -110,6 +110,8 @@ def _check_listing(story, outcomes):
             is_named = any(shown.shard in one.shards for one in redone)
             others = [row for row in lost if not any(row.worker.name in one.workers for one in redone)]
             require(shown.lost or is_named or not others, "unlisted draw", story, f"{shown} lost {lost}")
+            if is_named and len(named) < len(lost):  # a draw that had barely begun starts afresh
+                lost = [one for one in lost if one.story is story or not _had_barely_begun(one)]
             lost = lost[len(lost) - max(len(named), sum(one.story is story for one in lost)) :]
         losers = [one.lost_by[0] for one in named]
         is_true = losers == [one.worker.name for one in lost] and (redone or len(named) == len(shown.lost))
@@ -117,6 +119,10 @@ def _check_listing(story, outcomes):
         for one, own in zip(named, lost, strict=True):
             is_too_old = one.age_s > max(own.seconds, MIN_AGE_S) + SLACK_S
             require(not is_too_old, "age too great", story, f"{one} for {own}")
+
+
+def _had_barely_begun(row):
+    return row.stage == Stage.GRANTED and row.seconds <= MIN_AGE_S + SLACK_S
 
 
 def _redone_after_resuming(story):

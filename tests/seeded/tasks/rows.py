@@ -29,6 +29,7 @@ class Row(NamedTuple):
     worker: Any
     run: Any  # None if no worker heard its grant
     is_void: bool
+    epoch: int
 
     def __repr__(self):
         return f"row {self.rollout}.{self.draw} {self.stage.name} {self.cause.name} {self.seconds:.3f} s"
@@ -50,7 +51,7 @@ def rows_of(story, workers):
         said = Stage(row["stage"]), Cause(row["cause"]), row["seconds"].item(), generation
         scores = [one if one == one else None for one in scores]
         run, is_void = story.runs.get((rollout, draw)), story.is_void(rollout, worker.name, generation)
-        rows.append(Row(story, rollout, draw, *said, scores, uri, worker, run, is_void))
+        rows.append(Row(story, rollout, draw, *said, scores, uri, worker, run, is_void, row["epoch"].item()))
     return rows
 
 
@@ -63,6 +64,8 @@ def check_rows(story, rows, oracle, counts):
         _check_run(story, row, run)
     for row in rows:
         counts[f"rows {'void' if row.is_void else row.stage.name.lower()}"] += 1
+        if not row.is_void:
+            _check_is_first_end(story, row)
         if row.stage == Stage.SCORED:
             _check_score(story, row, rows)
         elif row.stage != Stage.DENIED:
@@ -77,6 +80,16 @@ def check_rows(story, rows, oracle, counts):
                 and row.worker.name not in {*oracle.bans, *oracle.liars}
             ):
                 _check_age_is_fair(story, row, [one for one in rows if one.worker is row.worker and one.run])
+
+
+def _check_is_first_end(story, row):
+    """A saved end never changes, and an end that a later leader did not read never happened."""
+    saved = story.ends.get(key := (row.rollout, row.draw))
+    require(not saved or saved[:2] == (row.stage, row.cause), "changed end", story, f"{row} was {saved}")
+    is_current = row.stage == Stage.GRANTED or row.epoch >= story.open_in.get(key, 0)
+    require(
+        is_current, "older end", story, f"{row} is of epoch {row.epoch}, and a later leader read it as open"
+    )
 
 
 def _check_run(story, row, run):
@@ -215,7 +228,7 @@ def _check_age_is_fair(story, row, same_worker):
             require(is_heard, "age outruns a score", story, f"{row} on {row.worker.name}, beside {other}")
         elif other.run.ended_at > heard_at + SLACK_S and other.stage == Stage.SCORED:
             has_failed = row.run.ended_as(Happened.FAILED) and row.run.ended_at < heard_at + SLACK_S
-            is_current = has_failed or _turned_up_later(story, other, verdict)
+            is_current = has_failed or _was_scored_later(story, other, verdict)
             require(is_current, "stale age", story, f"{row} on {row.worker.name}, beside {other}")
 
 
@@ -223,10 +236,6 @@ def _was_given_up_first(story, row, verdict):
     return row.stage == Stage.LOST and (not verdict or _verdict_on(story, row).at < verdict.at)
 
 
-def _turned_up_later(story, row, verdict):
-    """Whether this score came after that verdict, or lay unsaved where the verdict's leader could not see."""
-    # An earlier leader may have withdrawn a grant of the same number, and saved neither.
-    own = [one for one in story.verdicts[row.rollout, row.draw] if one.stage != Stage.DENIED]
-    return bool(verdict) and (
-        verdict.at < own[0].at or any(one.stage == Stage.LOST and one.leader == verdict.leader for one in own)
-    )
+def _was_scored_later(story, row, verdict):
+    scored_at = (one.at for one in story.verdicts[row.rollout, row.draw] if one.stage == Stage.SCORED)
+    return bool(verdict) and verdict.at < max(scored_at)

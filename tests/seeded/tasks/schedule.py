@@ -39,7 +39,7 @@ class TaskSchedule(Schedule):
 
     async def run(self):
         world = self._world
-        with nodes.watched(world, self._oracle.on_changes):
+        with nodes.watched(world, self._oracle):
             for machine in world.machines.values():
                 world.boot(machine)
             world.spawn(self._watch())

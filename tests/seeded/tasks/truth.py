@@ -92,6 +92,8 @@ class DrawnStory(Story):
     mean_s: float = 1.0  # of its draws
     runs: dict = field(default_factory=dict)  # by rollout and draw
     verdicts: dict = field(default_factory=dict)  # by rollout and draw, each a list
+    ends: dict = field(default_factory=dict)  # by rollout and draw: the first verdict that was saved
+    open_in: dict = field(default_factory=dict)  # likewise, the latest epoch whose leader read it as open
     reading: Reading | None = None
     is_said_to_be_over: bool = False  # by its progress, with no team's close
 

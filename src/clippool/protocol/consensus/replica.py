@@ -75,6 +75,8 @@ class Replica:
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self.rulings = state.rulings
         self.on_loosened: Callable[[int], object] = lambda key: None  # a job's deadline or versions grew
+        # A job needs the leader that claimed it last. If that is gone, an idle earlier one may not notice.
+        self.on_leader_needed: Callable[[int], object] = lambda key: None
         self.on_map_ended: Callable[[JobReplica], object] = lambda job: None  # a job has got a `close`
         self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk
         self._disk_works = True
@@ -225,7 +227,7 @@ class Replica:
                 promise.overlap = overlap(job.table, have)
             if job.table.draws.count:
                 _add_draws(promise, job.table, prepare)
-            promise.note = job.note()
+            promise.note, promise.adopted = job.note(), job.table.draws.adopted
             promise.rulings = self.rulings.unless_same(prepare.rulings) if job.spec.task else []
             promise.end_in_s = max(job.arrivals().inferred_end_at() - now, 0) if job.infers_end else 0
         return promise
@@ -290,12 +292,12 @@ class Replica:
     def on_copy(self, copy: Copy, now: float) -> None:
         if self.needs_job(copy.key):
             step = known.step if (known := self.state.jobs.get(copy.key)) else 0
-            job = self.state.merge(copy, now)
-            self.out.records.append(copy)
-            self.touch(job)
+            was_over = known and known.is_said_to_be_over
+            self.out.records += self.state.take(copy, now)
+            self.touch(job := self.state.jobs[copy.key])
+            if was_over and not job.is_said_to_be_over:
+                self.on_leader_needed(job.key)
             if job.entry:
-                if copy.reports.draws.count:
-                    job.table.draws.note_copy(now)
                 decisions: list[Decision] = [job.entry, *job.redos]
                 self.out.decided += [(job.key, value) for value in decisions[step:]]
 
@@ -350,11 +352,15 @@ class Replica:
             if look.detail in ("seen", "progress", "reports") and job.has_changed_since_seal:
                 return Nothing()
             table = job.table
+            adopted = 0 if look.detail in ("entry", "count") else table.draws.adopted
+            if adopted and not table.draws.is_sure:
+                self.on_leader_needed(job.key)
+                return Nothing()
             if look.detail == "seen":
-                return JobState(job.step, seen=to_bitmap(table.seen_or_drawn()))
+                return JobState(job.step, seen=to_bitmap(table.seen_or_drawn()), adopted=adopted)
             entry = job.entry if look.detail == "entry" else None
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
-            state = JobState(job.step, entry, redos, table.extent.complete, job.age_s(now))
+            state = JobState(job.step, entry, redos, table.extent.complete, job.age_s(now), adopted=adopted)
             state.is_sealed, state.quiet_s = job.is_sealed, now - table.changed_at
             if named := set(look.workers):
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)

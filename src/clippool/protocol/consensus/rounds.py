@@ -6,6 +6,7 @@ from enum import Enum, auto
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.model.draws import Draws
 from clippool.model.job import Cause
 from clippool.model.note import Note
 from clippool.protocol.consensus.replica import Replica
@@ -19,6 +20,7 @@ from clippool.protocol.job.verdicts import owed_a_redo
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.gates import MAX_EPOCH
 from clippool.protocol.reports.draws.sealed import shown_ages
 from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.values import Closed, Entry, RedoDecision, Reports
@@ -66,6 +68,7 @@ class Round:
         self._reason: Reason | None = None
         self._request: Prepare | Accept
         self._checksum = self._have = b""  # as in its `Prepare`
+        self._adopted = job.table.draws.adopted if job.entry else 0
         self._prepared_edit = -1  # the table's `edit` when those were computed
         self._hinted: set[str] = set()
         # Replicas that were sent `Accept` both before and after their missing reports, so one rejection is
@@ -188,8 +191,9 @@ class Round:
                 return
             self._note_holders(sender, promise)
             if promise.reports or promise.note != job.note():
-                reports = promise.reports or Reports()
-                self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
+                self._replica.on_copy(
+                    self._copy(promise.reports or Reports(), promise.note, promise.adopted), now
+                )
         else:
             self._note_holders(sender, promise)
         self._promises[sender] = promise
@@ -200,17 +204,25 @@ class Round:
             self._choose(now)
 
     def _has_draws_of(self, sender: str, promise: Promise, now: float) -> bool:
-        """Merge those of its promise, and ask for the next if it has more."""
-        job, request = self.job, self._request
-        if promise.draws:
-            reports = Reports(metrics=promise.draws.metrics, draws=promise.draws)
-            self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, Note(), 0), now)
-        job.table.draws.merge_ages(job.table.draws.believed(promise.ages, promise.draw_sums, promise.draws))
+        """Take those of its promise, and ask for the next if it has more."""
+        job, request, draws = self.job, self._request, self.job.table.draws
+        if promise.draws or promise.adopted > draws.adopted:
+            reports = Reports(metrics=draws.metrics, draws=promise.draws or Draws())
+            sums = promise.draw_sums or bytes(8 * draws.blocks)
+            self._replica.on_copy(self._copy(reports, Note(), promise.adopted, sums), now)
+        if promise.adopted == draws.adopted and not job.adoption:
+            draws.merge_ages(draws.believed(promise.ages, promise.draw_sums, promise.draws))
         if promise.draws_next and isinstance(request, Prepare):
             self.asked_at = now
-            more = replace(request, draw_sums=job.table.draws.sums(), draws_from=promise.draws_next)
+            more = replace(request, draw_sums=draws.sums(), draws_from=promise.draws_next)
             self._out.messages.append((sender, more))
-        return not promise.draws_next
+        elif max(promise.adopted, draws.adopted) > self._adopted:
+            self.end()  # promises leave out the rows that its earlier table had, so the next round asks again
+        return not promise.draws_next and self.phase is not Phase.ENDED
+
+    def _copy(self, reports: Reports, note: Note, adopted: int, sums: bytes = b"") -> Copy:
+        copy = Copy(self.job.key, self.job.entry, self.job.redos[:], reports, note, 0)
+        return replace(copy, promised=adopted & MAX_EPOCH, adopted=adopted, draw_sums=sums)
 
     def _prepare_again(self) -> Prepare:
         """For more reports, from a replica all of whose draws it has had."""
@@ -363,8 +375,8 @@ class Round:
                 Reports(metrics=draws.metrics, draws=draws.take(one))
                 for one in draws.slices(promise.draw_sums)
             ]
-        for part in more:
-            self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], part, Note(), 0)))
+        sums = draws.sums() if promise.adopted < draws.adopted else b""
+        self._out.messages += [(name, self._copy(part, Note(), draws.adopted, sums)) for part in more]
         return bool(more)
 
     def propose_if_pooled(self, now: float) -> None:

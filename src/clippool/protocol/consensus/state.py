@@ -20,6 +20,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
 from clippool.protocol.consensus.blobs import Blobs
 from clippool.protocol.consensus.burst import Burst
+from clippool.protocol.job.adoption import Adoption, as_taken
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.job.closed_facts import FactsCache
 from clippool.protocol.job.job import Disturbance, JobReplica, headline_column
@@ -501,12 +502,35 @@ class State:
         reports = sum(int((one.count + one.draw_gates.count).sum()) for one in self.tables.values())
         return self._closed_work + OPENING_WORK * len(self.jobs) + reports
 
-    def merge(self, copy: Copy, now: float) -> JobReplica:
+    def take(self, copy: Copy, now: float) -> list[Copy]:
+        """Another replica's copy. Gives what it has merged, for the log."""
+        if not copy.entry:
+            self.merge(copy, now)
+            return [copy]
+        if is_new := not (job := self.job(copy.key, now)).entry:
+            self._open(job, copy.entry, now)
+        draws = job.table.draws
+        adoption = job.adoption = Adoption.after(job.adoption, draws, copy, now)
+        taken = [as_taken(copy, draws, adoption, now)]
+        if adoption and adoption.last and adoption.has_blocks.all():
+            taken.append(adoption.last)
+        for one in taken:
+            self.merge(one, now, is_new=is_new)
+        if taken[0].replaced or taken[0].reports.draws.count:
+            draws.note_copy(now)
+        return taken
+
+    def merge(self, copy: Copy, now: float, *, is_new: bool = False) -> JobReplica:
+        """A copy that was taken, or one of its own."""
         job = self.job(copy.key, now)
         if copy.entry:
-            is_new = not job.entry
-            if is_new:
+            if not job.entry:
                 self._open(job, copy.entry, now)
+                is_new = True
+            job.table.draws.promise(copy.promised)
+            if copy.replaced:
+                job.drop_written(copy.replaced, now)
+            job.adopt(copy.adopted)
             if len(copy.redos) > len(job.redos):
                 self.burst.forget(job.key)
             job.take_redos(copy.redos[len(job.redos) :], now)
@@ -514,7 +538,6 @@ class State:
             job.table.merge(copy.reports, now)
             if self.names.bulky:
                 self.note_sources(job, copy.reports.names)
-            job.table.draws.promise(copy.promised)
             if job.table.charged_cells > job.charged_cells or job.table.draws.outgrows_charge:
                 self.weigh(job)
             job.table.outranked.workers.update(memoryview(copy.outranked_workers).cast("Q"))

@@ -2,20 +2,31 @@
 
 import numpy as np
 
-from clippool.model.draws import Draws
+from clippool.model.draws import ADOPTION_FORMAT, Draws
 from clippool.model.lengths import lengths_of
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.intake import why_not_open
 from clippool.protocol.job.comparing import to_bitmap
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.messages import Claim, Claimed, GetDraws, GotDraws, HeldDraws, Message, Nothing
+from clippool.protocol.messages import (
+    Adopt,
+    Claim,
+    Claimed,
+    GetDraws,
+    GotDraws,
+    HeldDraws,
+    Message,
+    Nothing,
+    ReadTable,
+    Written,
+)
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.gates import MAX_EPOCH
 from clippool.protocol.reports.draws.table import FIRST, HAS_SCORE
 from clippool.protocol.reports.names import distinct
 
 SAMPLED_SCORES, SAMPLED_SCORES_WITH_GOAL = 128, 32_768  # of one job
-MAX_EPOCH = 2**32 - 1
 KEYS = range(2**64)
 
 
@@ -51,6 +62,9 @@ def _promise(replica: Replica, key: int, claim: Claim, now: float) -> HeldDraws:
     draws.promise(epoch)
     held = HeldDraws(Outcome.TAKEN, epoch, job.entry.nonce, job.redos[:], watched_s=draws.watched_s(now))
     held.age_s = job.age_s(now)
+    if replica.map.known_format >= ADOPTION_FORMAT:
+        held.adopted, held.checksum = draws.adopted, draws.drawn_checksum
+        held.era = max(replica.map.accept_loss_before, draws.adopted >> 32)
     _add_page(job, held, min(claim.start, draws.rollouts))
     if not held.next:
         _add_rest(job, held)
@@ -76,6 +90,33 @@ def _add_rest(job: JobReplica, held: HeldDraws) -> None:
     table, held.note, held.ages = job.table, job.notes.total([]), job.table.draws.ages()
     if (table.count or table.draws.sent_count) and (per_shard := table.layout.per_shard):
         held.reported = to_bitmap(table.seen().repeat(per_shard) | table.draws.have_sent(HAS_SCORE))
+
+
+def on_adopt(replica: Replica, adopt: Adopt, _now: float) -> Written:
+    outcomes = [_adopt(replica, table, adopt.version) for table in adopt.tables]
+    if taken := [table for table, one in zip(adopt.tables, outcomes, strict=True) if one == Outcome.TAKEN]:
+        replica.out.records.append(Adopt(adopt.version, taken))
+    return Written(bytes(outcomes))
+
+
+def _adopt(replica: Replica, table: ReadTable, version: int) -> Outcome:
+    """A replica with other rows adopts later, by a copy from one that has."""
+    job = replica.state.jobs.get(table.key)
+    if not (job and job.entry and job.entry.nonce == table.nonce):
+        return Outcome.RETRY
+    if job.is_sealed or not replica.votes_on(table.key, version):
+        return Outcome.RETRY
+    draws = job.table.draws
+    if draws.promised > table.adopted & MAX_EPOCH or draws.adopted > table.adopted:
+        return Outcome.FENCED
+    if draws.adopted < table.adopted and draws.drawn_checksum != table.checksum:
+        return Outcome.BEHIND
+    was_over = job.is_said_to_be_over
+    job.adopt(table.adopted)
+    if was_over:
+        replica.touch(job)
+        replica.on_leader_needed(job.key)
+    return Outcome.TAKEN
 
 
 def on_get_draws(replica: Replica, asked: GetDraws, _now: float) -> Message:

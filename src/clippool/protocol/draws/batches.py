@@ -15,3 +15,4 @@ class Outcome(IntEnum):
     CLOSED = 4  # the job has closed, or was deleted, or another job has its id
     MALFORMED = 5  # the part does not fit its job, or the columns do not fit their heads
     NO_ROOM = 6  # as RETRY, but the job's text can never fit, so the part must come without it
+    BEHIND = 7  # as RETRY, since it has yet to adopt that epoch

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.draws import AGE, DRAW
+from clippool.model.draws import ADOPTION_FORMAT, AGE, DRAW
 from clippool.model.note import Note
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
@@ -141,10 +141,14 @@ def _votes_on(replica: Replica, found: Found, version: int) -> Outcomes:
     heads, gates = found.heads, found.gates
     votes = np.full(len(heads), Outcome.TAKEN, np.uint8)
     votes[heads["generation"] > gates["generation"]] = Outcome.RETRY
-    replica.out.wanted.update(heads["key"].compress(votes).tolist())
+    if replica.map.known_format >= ADOPTION_FORMAT:
+        adopted = found.tables.draw_gates.adopted.take(gates["handle"])
+        votes[heads["epoch"] != adopted.astype(np.uint32)] = Outcome.BEHIND
     votes[heads["generation"] < gates["generation"]] = Outcome.STALE
     votes[heads["epoch"] < found.tables.draw_gates.promised.take(gates["handle"])] = Outcome.FENCED
     votes[~_is_its_job(found)] = Outcome.CLOSED
+    are_lagging = (votes == int(Outcome.RETRY)) | (votes == int(Outcome.BEHIND))
+    replica.out.wanted.update(heads["key"].compress(are_lagging).tolist())
     votes[gates["open_from"] > version] = Outcome.RETRY
     return votes
 

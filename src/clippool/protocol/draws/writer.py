@@ -66,9 +66,11 @@ class Batch:
     sent_at: float
     is_open: Flags = field(init=False)
     lacks_room: Flags = field(init=False)  # at some replica
+    may_lag: Ints = field(init=False)  # at 0, no quorum has adopted its epoch, as after an upgrade or a loss
 
     def __post_init__(self) -> None:
         self.is_open, self.lacks_room = np.ones(len(self.handles), bool), np.zeros(len(self.handles), bool)
+        self.may_lag = self.needed.copy()
 
 
 class News(NamedTuple):
@@ -93,7 +95,7 @@ class Writer:
         self._save_s = 0.0  # how long a save has lately taken
 
     def add(self, token: int, key: int, nonce: int, epoch: int, generation: int, metrics: int) -> None:
-        """A job whose replicas have promised this epoch."""
+        """A job whose replicas have adopted this epoch."""
         self.drop(token)
         if not self._free:
             self._free = list(reversed(range(len(self._jobs), 2 * len(self._jobs))))
@@ -108,6 +110,11 @@ class Writer:
             self._jobs["claim"][handle] = self._jobs["token"][handle] = self._jobs["is_bare"][handle] = 0
             self._jobs["saved"][handle], self._has_saved = NOT_OVER, True
             self._dropped.append(handle)
+
+    def epoch_of(self, token: int) -> int:
+        """Or 0, if it does not have that job."""
+        handle = self._handles.get(token)
+        return int(self._jobs["head"]["epoch"][handle]) if handle else 0
 
     def write(self, changes: Changes) -> None:
         """Of jobs that it has."""
@@ -262,7 +269,9 @@ class Writer:
         batch.lacks_room[places] |= votes == Outcome.NO_ROOM.value
         full = batch.handles.take(places.compress(votes == Outcome.NO_ROOM.value))
         jobs["is_bare"][full] |= jobs["failures"].take(full) >= BARE_FROM_FAILURE
-        are_lost = (votes > Outcome.RETRY.value) & (votes != Outcome.NO_ROOM.value)
+        batch.may_lag[places] -= votes == Outcome.BEHIND.value
+        are_lost = (votes > Outcome.RETRY.value) & (votes < Outcome.NO_ROOM.value)
+        are_lost |= batch.may_lag.take(places) == 0
         tokens = jobs["token"].take(batch.handles.take(places.compress(are_lost)))
         lost = list(zip(tokens.tolist(), map(Outcome, votes.compress(are_lost).tolist()), strict=True))
         for token, _ in lost:

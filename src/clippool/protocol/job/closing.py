@@ -235,14 +235,16 @@ class Ending:
         self.expect: int | Ranges | None = None
         self.coming_at = -math.inf  # when some node last had reports that waited for their sender
         self.is_over = False  # as in `Note`
+        self._was_closed = False  # by its team
         self.is_confirmed = False  # the senders have said that no report is in flight. See `reducer/drain.py`
         self._spec, self._covered_at = spec, math.inf
         self._expected_count, self._expected_at = -1, -math.inf
         # Expected shards that had no report at the last check.
         self._lacking_ids: NDArray[np.int64] | None = None
 
-    def end(self, now: float, expect: int | Ranges | None = None) -> None:
+    def end(self, now: float, expect: int | Ranges | None = None, *, is_over: bool = False) -> None:
         """Of several `close` calls, the one that expects the most stands."""
+        self.is_over, self._was_closed = self.is_over or is_over, self._was_closed or not is_over
         if self.ended_at is None:
             self.ended_at = now
         if expect is None or expect == self.expect:
@@ -254,6 +256,10 @@ class Ending:
         if count > self._expected_count:
             self.expect, self._expected_count, self._lacking_ids = expect, count, ids
             self._expected_at = now
+
+    def await_leader(self) -> None:
+        """Forget that it `is_over`."""
+        self.is_over, self.ended_at = False, self.ended_at if self._was_closed else None
 
     @property
     def waits_for_coverage(self) -> bool:

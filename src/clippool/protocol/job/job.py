@@ -20,6 +20,7 @@ from clippool.model.provenance import PROVENANCE_FORMAT, Source
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.spending import CARRIED
+from clippool.protocol.job.adoption import Adoption
 from clippool.protocol.job.closing import Arrivals, Ending, infers_end
 from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.job.job_errors import JobErrors, Step
@@ -78,6 +79,7 @@ class JobReplica:
         self.offered: Proposal | None = None  # for a new job: what this replica proposes, and votes for last
         self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
+        self.adoption: Adoption | None = None
         self.is_backed_up = False  # with outranked reports that it cannot drop yet
         self.lacks_memory = ""  # why it turns away the frame that is being taken, if it does
         self.lacked_memory_at = -math.inf
@@ -242,14 +244,33 @@ class JobReplica:
             standing = compress(note.failures, ~self._are_failures_void(shards, note.generation))
             note = replace(note, failures=list(standing))
         if note.map_ended and note.generation >= self._closes_from:
-            self.ending.end(now, note.expect)
-            self.ending.is_over |= note.is_over
+            self.ending.end(now, note.expect, is_over=note.is_over)
         if note.failures:
             note = replace(note, failures=self.notes.failures.make_room(note.failures, self.table))
         self.notes.add(note)
         self.noted_at, self._fingerprint = now, _NO_FINGERPRINT
         if note.redos:
             self.notes.drop_redos(self.redos)
+
+    def adopt(self, adopted: int) -> None:
+        """Its table has all that this epoch's leader read, and nothing else of an earlier one's."""
+        if adopted > self.table.draws.adopted:
+            self.table.draws.adopt(adopted)
+            self.adoption = None
+            self._await_leader()
+
+    def drop_written(self, rollouts: bytes, now: float) -> None:
+        self.table.drop_written(np.frombuffer(rollouts, "<u4").astype(np.intp), now)
+        self._await_leader()
+
+    @property
+    def is_said_to_be_over(self) -> bool:
+        return bool(self.entry) and (self.ending.is_over or self.notes.is_over_budget)
+
+    def _await_leader(self) -> None:
+        """The next leader says for itself whether the job awaits anything."""
+        self.ending.await_leader()
+        self.notes.is_over_budget, self._fingerprint = False, _NO_FINGERPRINT
 
     def take_ages_of(self, accept: Accept) -> None:
         """Call before its table's snapshot is compared with the proposed result's."""
@@ -332,7 +353,9 @@ class JobReplica:
         if with_outranked and (waiting := self._waiting_failures(part)):
             note = replace(note, failures=note.failures + waiting)
         copy = Copy(self.key, self.entry, self.redos[:], reports, note, self.age_s(now), register)
-        copy.promised = draws.promised
+        copy.promised, copy.adopted = draws.promised, draws.adopted
+        if copy.adopted:
+            copy.first_block, copy.draw_sums = self.table.sums_in(part)
         if whole:
             copy.outranked_workers = np.fromiter(self.table.outranked.workers, np.uint64).tobytes()
         return copy
@@ -347,6 +370,7 @@ class JobReplica:
                 list(starmap(_Attempt, map(attrgetter("shard", "attempt"), note.failures))),
             )
             checksum = table.checksum() + table.draws.checksum
+            checksum += table.draws.adopted.to_bytes(8, "little") if table.draws.adopted else b""
             self._fingerprint = table.edit, zlib.crc32(checksum, zlib.crc32(encode(facts)))
         return self._fingerprint[1]
 

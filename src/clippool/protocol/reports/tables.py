@@ -30,6 +30,7 @@ from clippool.model.shardset import ShardSet
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.reports import values
 from clippool.protocol.reports.columns import Column
+from clippool.protocol.reports.draws._rows import BLOCK
 from clippool.protocol.reports.draws.gates import Gates
 from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.sent import as_packed, as_rows, have_flag, merged_draws, only
@@ -557,6 +558,15 @@ class Table:
         span = range(self.cells)[part]
         return self.draws.lacked_by(their_sums, span.start - self.shards, span.stop - self.shards)
 
+    def sums_in(self, part: slice) -> tuple[int, bytes]:
+        """The first block of rollouts that lies wholly in these cells, and the sums of all that do."""
+        span, sums = range(self.cells)[part], self.draws.block_sums()
+        if not self.draws.count:
+            return 0, sums.tobytes()
+        first = max(-((self.shards - span.start) // BLOCK), 0)
+        end = len(sums) if span.stop >= self.charged_cells else max((span.stop - self.shards) // BLOCK, 0)
+        return first, sums[first:end].tobytes()
+
     def cut_for_draws(self, start: int, end: int, their_sums: bytes = b"") -> int:
         """Where a slice of cells must end, if its draws fill it before `end`. An end of 0 is the last."""
         cuts = self.draws.cuts(their_sums, start - self.shards) if self.draws.count else []
@@ -829,6 +839,11 @@ class Table:
         if self.draws.merge(draws):
             self.tables.note_changes(np.array([self.handle]), now)
             self.drop_beaten(self.shards + sent["rollout"])
+
+    def drop_written(self, numbers: Numbers, now: float) -> None:
+        self.tables.before_change(now)
+        self.draws.drop_written(numbers)
+        self.tables.note_changes(np.array([self.handle]), now)
 
     def seal_ages(self, ages: bytes) -> None:
         """Give its snapshot these ages of open draws. Replicas differ in those, so a proposer chooses."""

@@ -133,13 +133,20 @@ class Gaps:
     def _pull(self, sources: Mapping[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
         pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)
         shards, hinted, sums = 0, dict[int, bytes](), dict[int, bytes]()
+        adopted: dict[int, tuple[int, int, int]] = {}
         for key, names in sources.items():
             if self._pulled_until.get(key, now) > now or shards > MAX_PULLED_SHARDS:
                 continue
             job = self._state.jobs.get(key)
             # Recovery brings the reports once, and paced. Until then, only ask what became of a known job.
-            if self._replica.abstains >> partition_of(key) & 1 and (with_rows or not job or not job.entry):
+            is_recovering = self._replica.abstains >> partition_of(key) & 1
+            if is_recovering and (with_rows or not job or not job.entry):
                 continue
+            if job and job.entry and job.spec.task and not is_recovering:
+                begun = (job.adoption.adopted, job.adoption.next_rollout) if job.adoption else (0, 0)
+                adopted[key] = job.table.draws.adopted, *begun
+            if job and job.entry and job.table.draws.count and (with_rows or key in adopted):
+                sums[key] = job.table.draws.sums()
             have, size = (
                 (to_bitmap(job.table.seen()), job.table.cells)
                 if with_rows and job and job.entry
@@ -150,26 +157,35 @@ class Gaps:
                 if self._pulled_at_count.get(key) == job.table.count > 0:
                     hinted[key] = hints(job.table, job.table.seen())
                 self._pulled_at_count[key] = job.table.count
-                if job.table.draws.count:
-                    sums[key] = job.table.draws.sums()
             shards += size and size - self._state.jobs[key].table.count
             self._pulled_until[key] = now + PULL_AGAIN_S + size * TRANSFER_S_PER_SHARD / 10
             for name in names:
                 pulls[name].append((key, job.step if job else 0, have))
-        self._out.messages += [(name, Pull(jobs, hinted, sums)) for name, jobs in pulls.items()]
+        self._out.messages += [(name, Pull(jobs, hinted, sums, adopted)) for name, jobs in pulls.items()]
 
     def on_pull(self, sender: str, pull: Pull, now: float) -> None:
         for key, step, have in pull.jobs:
             job = self._state.jobs.get(key)
             if not job:
                 self._tell_result(sender, key)
-            elif job.entry and job.step >= step + (not have):
-                have = agreeing(job.table, have, pull.hints.get(key, b"")) if job.step == step else b""
-                wanted = job.table.seen() > from_bitmap(have, job.table.shards)
-                sums = pull.draw_sums.get(key, b"")
-                end = job.table.cut_for_draws(0, next_slice(wanted, 0, job.table.row_bytes()), sums)
-                copy = job.copy(self._state.names, now, but=have, their_sums=sums, part=slice(0, end or None))
+            elif job.entry and (copy := self._lacked(job, step, have, pull, now)):
                 self._out.messages.append((sender, copy))
+
+    def _lacked(self, job: JobReplica, step: int, have: bytes, pull: Pull, now: float) -> Copy | None:
+        table, sums = job.table, pull.draw_sums.get(job.key, b"")
+        adopted, begun, rollout = pull.adopted.get(job.key, (table.draws.adopted, 0, 0))
+        if job.step < step + (not have) and table.draws.adopted <= adopted:
+            return None
+        have = agreeing(table, have, pull.hints.get(job.key, b"")) if have and job.step == step else b""
+        wanted = table.seen() > from_bitmap(have, table.shards)
+        start = table.shards + rollout if rollout and begun == table.draws.adopted else 0
+        end = table.cut_for_draws(start, next_slice(wanted, start, table.row_bytes()), sums)
+        return job.copy(self._state.names, now, but=have, their_sums=sums, part=slice(start, end or None))
+
+    def on_claimed(self, keys: Iterable[int]) -> None:
+        """Their leader waits until a quorum agrees, so the next pull may go at once."""
+        for key in self._pulled_until.keys() & keys:
+            del self._pulled_until[key]
 
     def on_copy(self, sender: str, copy: Copy, now: float) -> None:
         """A pull is answered with one slice, so a full one that brought new reports calls for the next."""

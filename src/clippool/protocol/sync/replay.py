@@ -18,6 +18,7 @@ from clippool.protocol.job.older_losses import copy_of_losses, keep_latest
 from clippool.protocol.messages import (
     Accept,
     AddNote,
+    Adopt,
     Ages,
     Append,
     Checkpoint,
@@ -87,6 +88,10 @@ def replay(
                 for key, epoch in record.epochs.items():
                     if (job := state.jobs.get(key)) and job.entry:
                         job.table.draws.promise(epoch)
+            case Adopt():
+                for table in record.tables:
+                    if (job := state.jobs.get(table.key)) and job.entry:
+                        job.adopt(table.adopted)
             case Late():
                 for one in record.reports:
                     state.keep_late(LateRows.of(*one))

@@ -9,7 +9,7 @@ from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.job.comparing import holds, overlap, to_bitmap
 from clippool.protocol.job.job import JobReplica
-from clippool.protocol.messages import Decide, Donation, Recover, encode
+from clippool.protocol.messages import Copy, Decide, Donation, Recover, encode
 from clippool.protocol.placement.partitions import PARTITION_SHIFT, PARTITIONS, partition_of
 from clippool.protocol.reports import values
 from clippool.protocol.reports.late import LateRows, by_job
@@ -125,7 +125,14 @@ class Receiver:
         self._differing |= differing
         if differing:
             return  # so the same page is asked for again
-        if donation.next is None:
+        if unadopted := [one.key for one in donation.copies if one.register and self._is_behind(one)]:
+            self._after, self._start = unadopted[0] - 1, 0  # either table has changed between its pages
+        elif donation.next is None:
             self.is_done = True
         else:
             self._after, self._start = donation.next, donation.start
+
+    def _is_behind(self, copy: Copy) -> bool:
+        job = self._state.jobs.get(copy.key)
+        is_behind = bool(job and job.entry and job.table.draws.adopted < copy.adopted)
+        return is_behind and self._replica.needs_job(copy.key)

@@ -76,6 +76,7 @@ typedef struct {
     PyObject_HEAD
     Py_ssize_t rollouts, metrics, count, sent, open, changes, ends;
     unsigned long long checksum, causes; /* the latter has a bit for each cause that any row has had */
+    unsigned long long drawn_checksum;   /* without the sent rows */
     unsigned int top_epoch;
     uint8_t *marks; /* by rollout. This and the next three come with the first row */
     char *firsts;
@@ -297,6 +298,7 @@ static void merge(Rows *self, Row row, const char *scores, const char *text) {
             row.seconds = cell->seconds; /* the same grant keeps its age */
     }
     store(self, cell, &row, scores, text, hash, old_hash);
+    self->drawn_checksum += hash - old_hash;
     if (!row.draw)
         self->marks[row.rollout] =
             (self->marks[row.rollout] & HAS_LATER) | row.stage |
@@ -387,27 +389,52 @@ static int merge_sent(Rows *self, Row row, const char *scores, const char *text)
     return conflicts;
 }
 
-static PyObject *forget_sent(Rows *self, PyObject *arguments) {
+static void uncount(Rows *self, const Cell *cell, uint32_t rollout, uint32_t draw) {
+    Row row = row_of(cell, rollout, draw, 0);
+    uint64_t hash = hash_of(self, &row, cell->scores, self->text.data + cell->text_at);
+    self->sums[rollout / BLOCK] -= hash, self->checksum -= hash;
+    self->sizes[rollout / BLOCK] -= sizeof row + score_bytes(self) + text_of(cell);
+    self->count--, self->changes++, self->open -= cell->stage == GRANTED;
+    cell->suspect & SENT_ROW ? (void)self->sent-- : (void)(self->drawn_checksum -= hash);
+}
+
+static PyObject *forget(Rows *self, PyObject *arguments) {
     const char *numbers;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(arguments, "y#", &numbers, &size))
+    int are_sent;
+    if (!PyArg_ParseTuple(arguments, "y#p", &numbers, &size, &are_sent))
         return NULL;
     if (self->is_frozen || !own_columns(self))
         return self->is_frozen ? refuse_frozen() : PyErr_NoMemory();
-    for (Py_ssize_t at = 0; self->sent_marks && at + 4 <= size; at += 4) {
+    for (Py_ssize_t at = 0; (are_sent ? self->sent_marks : self->marks) && at + 4 <= size; at += 4) {
         uint32_t rollout;
         memcpy(&rollout, numbers + at, 4);
         if (rollout >= self->rollouts)
             return PyErr_Format(PyExc_ValueError, "these are not rollouts of this table");
-        EACH_SENT(one, rollout) {
-            Row row = sent_row(one, rollout);
-            uint64_t hash = hash_of(self, &row, one.cell->scores, self->text.data + one.cell->text_at);
-            self->sums[rollout / BLOCK] -= hash, self->checksum -= hash;
-            self->sizes[rollout / BLOCK] -= sizeof row + score_bytes(self) + text_of(one.cell);
-            self->count--, self->sent--, self->changes++;
+        if (are_sent) {
+            EACH_SENT(one, rollout)
+                uncount(self, one.cell, rollout, one.link ? one.link->draw : 0);
+            self->sent_marks[rollout] = 0;
+            continue;
         }
-        self->sent_marks[rollout] = 0;
+        if (self->marks[rollout] & STAGE)
+            uncount(self, first_of(self, rollout), rollout, 0);
+        for (uint32_t next = self->marks[rollout] & HAS_LATER ? self->latest[rollout] : 0; next; next = link_at(self, next)->next)
+            uncount(self, (const Cell *)(link_at(self, next) + 1), rollout, link_at(self, next)->draw);
+        self->marks[rollout] = 0;
     }
+    Py_RETURN_NONE;
+}
+
+static PyObject *forget_ages(Rows *self, PyObject *none) {
+    if (self->is_frozen)
+        return refuse_frozen();
+    for (Py_ssize_t rollout = 0; self->open && rollout < self->rollouts; rollout++)
+        if ((self->marks[rollout] & STAGE) == GRANTED)
+            first_of(self, rollout)->seconds = NAN;
+    for (size_t at = 1; self->open && at <= self->later.used / link_bytes(self); at++)
+        if (((Cell *)(link_at(self, at) + 1))->stage == GRANTED)
+            ((Cell *)(link_at(self, at) + 1))->seconds = NAN;
     Py_RETURN_NONE;
 }
 
@@ -429,7 +456,7 @@ static void release(Rows *self) {
         if (was_last)
             PyMem_RawFree(*places[at]);
     self->later = self->text = (Heap){0};
-    self->count = self->sent = self->open = self->checksum = 0;
+    self->count = self->sent = self->open = self->checksum = self->drawn_checksum = 0;
 }
 
 /* So that no row of a part can fail once one has been merged. */
@@ -932,7 +959,8 @@ static PyTypeObject RowsType = {
                                   {"leading_marks", (PyCFunction)leading_marks, METH_NOARGS},
                                   {"marks", (PyCFunction)get_marks, METH_NOARGS},
                                   {"sent_marks", (PyCFunction)get_sent_marks, METH_NOARGS},
-                                  {"forget_sent", (PyCFunction)forget_sent, METH_VARARGS},
+                                  {"forget", (PyCFunction)forget, METH_VARARGS},
+                                  {"forget_ages", (PyCFunction)forget_ages, METH_NOARGS},
                                   {"with_causes", (PyCFunction)with_causes, METH_VARARGS},
                                   {"sums", (PyCFunction)get_sums, METH_NOARGS},
                                   {"sizes", (PyCFunction)get_sizes, METH_NOARGS},
@@ -944,6 +972,7 @@ static PyTypeObject RowsType = {
                                   {"changes", T_PYSSIZET, offsetof(Rows, changes), READONLY},
                                   {"ends", T_PYSSIZET, offsetof(Rows, ends), READONLY},
                                   {"checksum", T_ULONGLONG, offsetof(Rows, checksum), READONLY},
+                                  {"drawn_checksum", T_ULONGLONG, offsetof(Rows, drawn_checksum), READONLY},
                                   {"top_epoch", T_UINT, offsetof(Rows, top_epoch), READONLY},
                                   {NULL}},
     .tp_getset = (PyGetSetDef[]){{"size_bytes", (getter)get_size_bytes}, {"heap_bytes", (getter)get_heap_bytes}, {NULL}},

@@ -12,6 +12,7 @@ class Rows:
     changes: int  # how many rows have been added or replaced
     ends: int  # how many of those were not open
     checksum: int  # the sum of its rows' hashes, which leave out the ages
+    drawn_checksum: int  # likewise, without the sent rows
     top_epoch: int
     size_bytes: int  # of its memory
     heap_bytes: int  # the part of that which has later rows and text, even those that are gone
@@ -54,9 +55,10 @@ class Rows:
     def leading_marks(self) -> bytes:
         """As `marks`, but of each rollout's first draw that is open or scored, if it has one."""
 
-    def forget_sent(self, rollouts: bytes, /) -> None:
-        """Drop all the sent rows of these uint32."""
+    def forget(self, rollouts: bytes, are_sent: bool, /) -> None:
+        """Drop all the sent rows of these uint32, or else all their other rows."""
 
+    def forget_ages(self) -> None: ...
     def sent_marks(self) -> bytes:
         """A byte for each rollout, or none if it has no sent rows."""
 

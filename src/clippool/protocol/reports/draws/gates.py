@@ -2,10 +2,13 @@
 
 import numpy as np
 
+MAX_EPOCH = 2**32 - 1
+
 _COLUMNS = (
     "rows",
     "nonce",
     "promised",
+    "adopted",
     "count",
     "size_bytes",
     "charged_bytes",
@@ -22,6 +25,7 @@ class Gates:
         self.rows = np.zeros(jobs, object)  # its `Rows`
         self.nonce = np.zeros(jobs, np.uint64)
         self.promised = np.zeros(jobs, np.uint32)  # it refuses the leaders of earlier epochs
+        self.adopted = np.zeros(jobs, np.uint64)  # as `DrawTable.adopted`
         self.count = np.zeros(jobs, np.int64)  # this and the next are as its `Rows` has them
         self.size_bytes = np.zeros(jobs, np.int64)
         self.charged_bytes = np.zeros(jobs, np.int64)  # past this size, the job is weighed again

@@ -2,6 +2,7 @@
 
 `_rows.c` holds the rows: an array with each rollout's first draw, a list of the later ones, and their text.
 Merging is commutative and idempotent, so replicas that have had the same rows hold the same table.
+`job.adoption` says which tables may be merged.
 
 Each block of rollouts has a running checksum. Two replicas compare those `sums`, and send only the blocks
 that differ. An open draw's age is in memory alone: no checksum covers it, and no copy has it.
@@ -15,14 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.causes import SUSPICIONS, Cause
-from clippool.model.draws import DRAW, IS_SHORT, DrawRows, Draws, Runner, Stage
+from clippool.model.draws import DRAW, IS_SHORT, DrawRows, Draws, Runner, Stage, are_written, draw_keys
 from clippool.model.note import RedoRequest
 from clippool.model.rollouts import Layout
 from clippool.protocol.reports import values
 from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.protocol.reports.draws._rows import BLOCK, Rows
 from clippool.protocol.reports.draws.ages import ages_in, runners_ahead, scored, to_forget, without
-from clippool.protocol.reports.draws.gates import Gates
+from clippool.protocol.reports.draws.gates import MAX_EPOCH, Gates
 from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.sealed import SealedDraws, blocks_to_read
 from clippool.protocol.reports.draws.voiding import Flags, after_redos, void_rows
@@ -55,6 +56,7 @@ HEAD = np.dtype(
 PLACING = np.dtype([(name, "<i8") for name in ("status", "has_changed", "count", "ends", "size_bytes")])
 MIN_WASTE_BYTES = 2**16  # that are worth a pass over a table
 CODES = len(Cause), len(SUSPICIONS)
+_WHOLE_ROW = np.dtype((np.void, DRAW.itemsize))
 
 
 class Completion(NamedTuple):
@@ -75,6 +77,8 @@ class DrawTable:
     ) -> None:
         self._layout, self._runners, self._gates, self._handle = layout, runners, gates, handle
         self.metrics, self.rollouts = len(ranges), layout.rollouts
+        self.blocks = -(-self.rollouts // BLOCK)
+        self._when_outbid = 0, 0  # its `adopted` and `drawn_checksum`, as it first promised a later epoch
         self._rows = gates.rows[handle] = Rows(self.rollouts, np.array(ranges, np.float64).tobytes())
         self.redos: Sequence[RedoDecision] = ()  # its job's own list
         self.sealed_ages = b""  # as AGE, in order: those that the proposed result shows
@@ -96,7 +100,7 @@ class DrawTable:
     @property
     def has_leader(self) -> bool:
         """Whether one of its job's leaders has written to it."""
-        return self._rows.top_epoch > 0
+        return self._rows.top_epoch > 0 and self.count > 0
 
     @property
     def changes(self) -> int:
@@ -121,7 +125,25 @@ class DrawTable:
         return self._gates.promised.item(self._handle)
 
     def promise(self, epoch: int) -> None:
-        self._gates.promised[self._handle] = max(epoch, self.promised)
+        if epoch > (promised := self.promised):
+            if promised == self.adopted & MAX_EPOCH:
+                self._when_outbid = self.adopted, self.drawn_checksum
+            self._gates.promised[self._handle] = epoch
+
+    @property
+    def adopted(self) -> int:
+        """The epoch whose table this is, or 0. The high half is as `HeldDraws.era`."""
+        return self._gates.adopted.item(self._handle)
+
+    def adopt(self, adopted: int) -> None:
+        self.promise(adopted & MAX_EPOCH)
+        self._gates.adopted[self._handle] = adopted
+
+    @property
+    def is_sure(self) -> bool:
+        """Whether every later claim that it answers has its rows. If not, no reader may be shown them."""
+        is_latest = not (adopted := self.adopted) or adopted & MAX_EPOCH == self.promised
+        return is_latest or self._when_outbid == (adopted, self.drawn_checksum)
 
     def note_copy(self, now: float) -> None:
         self._gates.copied_at[self._handle] = now
@@ -157,9 +179,27 @@ class DrawTable:
         self._gates.count[self._handle], self._gates.size_bytes[self._handle] = self.count, self.size_bytes
         return self.changes > before
 
+    def at_odds(self, blocks: Numbers, theirs: DrawRows) -> Numbers:
+        """The rollouts of these blocks in which a leader's row would outlast a merge with those others."""
+        numbers = (blocks[:, None] * BLOCK + np.arange(BLOCK)).ravel()
+        own = self.take(numbers[: numbers.searchsorted(self.rollouts)]).array
+        own, theirs = own[are_written(own)], theirs[are_written(theirs)]
+        if len(theirs):
+            near = theirs.take(draw_keys(theirs[:-1]).searchsorted(draw_keys(own)))
+            are_behind = (draw_keys(near) == draw_keys(own)) & (near["stage"] > own["stage"])
+            own = own[~are_behind & (near.view(_WHOLE_ROW) != own.view(_WHOLE_ROW))]
+        return distinct(own["rollout"]).astype(np.intp)
+
+    def drop_written(self, numbers: Numbers) -> None:
+        """Drop its leaders' rows of these rollouts. All ages go too, since some may follow those."""
+        held = self.take(numbers, bytes([FIRST | LATER]) * len(numbers))
+        self._rows.forget(numbers.astype("<u4").tobytes(), False)
+        self.merge(held.take((~are_written(held.array)).nonzero()[0]))
+        self._rows.forget_ages()
+
     def replace_sent(self, numbers: Numbers, draws: Draws) -> None:
         """Hold these in place of all the sent rows of those rollouts."""
-        self._rows.forget_sent(numbers.astype("<u4").tobytes())
+        self._rows.forget(numbers.astype("<u4").tobytes(), True)
         self.merge(draws)
 
     def tidy(self) -> None:
@@ -223,8 +263,17 @@ class DrawTable:
     def checksum(self) -> bytes:
         return self._rows.checksum.to_bytes(8, "little") if self.count else b""
 
+    @property
+    def drawn_checksum(self) -> int:
+        """Of all but its sent rows."""
+        return self._rows.drawn_checksum
+
     def sums(self) -> bytes:
         return self._rows.sums()
+
+    def block_sums(self) -> NDArray[np.uint64]:
+        """As `sums`, even if it has no rows."""
+        return np.frombuffer(self.sums() or bytes(8 * self.blocks), np.uint64)
 
     def _lacked_bytes(self, their_sums: bytes) -> NDArray[np.int64]:
         """By block: the size of its rows, if a replica with those sums has other ones. Else 0."""
