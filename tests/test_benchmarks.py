@@ -26,6 +26,8 @@ COMPUTING = {
     "calibration": "honest setups --trials 8 --shards 30 --seed 0 --processes 1",
     "scheduler_draws": "small 1 0 cost",
     "scheduler_evidence": "power 1 0 'half, in one job of 32 shards of 100'",
+    "one_worker": "jobs 0 2",
+    "scheduler_halves": "0 1",
     "scheduler_lab": "0.001 1 0 1 0",
     "scheduler_preemption": "1",
     "scheduler_sweep": "1 1",
