@@ -82,9 +82,9 @@ def scores_of(scores: NDArray[np.float64], names: list[list[str]]) -> Scores:
     return Scores(np.arange(shards), values, keys, np.zeros(shards), column_of(sources))
 
 
-def pooled(spec: Spec, scores: Scores, version: int = ESTIMATOR_VERSION) -> Any:
+def pooled(spec: Spec, scores: Scores, version: int = ESTIMATOR_VERSION, name_of: Any = str) -> Any:
     """The result, and the job as one side of a comparison."""
-    result, side_of = pool_sides(*scores, str, arguments_of(spec, version))
+    result, side_of = pool_sides(*scores, name_of, arguments_of(spec, version))
     return result, side_of(0)
 
 

@@ -20,7 +20,12 @@ def run(seed: int) -> Counter[str]:
     slowness = [random.uniform(1, 2) for _ in range(workers)]
     slots = [random.choice([4, 6, 8]) for _ in range(workers)]
     world = fleet_with(
-        workers, lambda at, seconds: 1 if at or seconds < breaks_s else keeps, seed, slots, form, slowness.__getitem__
+        workers,
+        lambda at, seconds: 1 if at or seconds < breaks_s else keeps,
+        seed,
+        slots,
+        form,
+        slowness.__getitem__,
     )
     world.load_s = lambda *_: random.uniform(2, 5)
     for _ in range(random.choice([0, 0, 1, 2])):
@@ -32,7 +37,9 @@ def run(seed: int) -> Counter[str]:
         low, high = (result := result_of(job)).interval
         kind = "sound" if keeps == 1 or not supplied(job)["w0"] else "broken"
         found.update({kind: 1, f"{kind}, and held": low <= 0.7 <= high})
-        found.update({"over 0.6 by one": largest_share(job) > 0.6, "unchecked": bool(result.unchecked_workers)})
+        found.update(
+            {"over 0.6 by one": largest_share(job) > 0.6, "unchecked": bool(result.unchecked_workers)}
+        )
     found["sound workers convicted"] = sum(keeps == 1 or one.worker != "w0" for one, _ in world.convictions)
     if keeps == 1 and not fields:
         found.update({"checkpoints": checkpoints, "loads": len({*world.loads})})

@@ -14,7 +14,6 @@ from clippool.pooling.killers import may_have_killed
 from clippool.scheduler import checks, ranks
 from tests.known_issues import scheduled
 from tests.pooling.test_replaced_workers import with_a_quick_worker
-from tests.pooling.worlds import holds
 from tests.scheduler.labs import Lab
 
 pytestmark = pytest.mark.slow
@@ -26,12 +25,6 @@ def bias_of(story, runs):
 
 def known(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@known("if no lost draw names its worker, one that ends every draw early looks like one that lost the rest")
-def test_a_quick_broken_worker_is_found_among_lost_draws_that_name_no_worker():
-    result, truth = with_a_quick_worker(0, taken=3, names_losers=False)
-    assert holds(result.interval, truth)
 
 
 @known("a wave that takes every sound worker leaves only their quick outcomes, like the broken one's")

@@ -240,7 +240,7 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
         result.rollouts,
     )
     assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
-        14,
+        15,
         "7818a7a99882ea09",
     )
 

@@ -7,11 +7,13 @@ import pytest
 from msgspec import structs
 
 from benchmarks.one_worker import Case, intervals, pooled, scores_of
+from clippool.model.spec import key_of
 from clippool.model.stop import Goal
 from clippool.pooling import ESTIMATOR_VERSION, version_for
 from clippool.stopping.baseline import packed, unpacked
 
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
+NAME_OF = {key_of(name): name for name in ("a", "gpu")}.get
 
 
 def held(kind, case, version=ESTIMATOR_VERSION, seeds=60):
@@ -25,8 +27,8 @@ def held(kind, case, version=ESTIMATOR_VERSION, seeds=60):
     [
         ("jobs", Case(2, 50, 2, 0.9, 0.75)),
         ("jobs", Case(3, 100, 1, 0.7, 0.5, is_by_shard=True)),
-        ("groups", Case(2, 400, 1, 0.9, 0.8)),
-        ("pairs", Case(2, 200, 1, 0.9, 0.6)),
+        ("groups", Case(2, 100, 4, 0.9, 0.75)),
+        ("pairs", Case(2, 60, 4, 0.9, 0.7)),
         ("goals", Case(2, 1000, 1, 0.9, 0.85)),
     ],
 )
@@ -46,13 +48,17 @@ def test_sound_workers_widen_it_little(workers, most):
 def test_a_worker_with_over_three_quarters_is_named(others, named):
     names = np.where(np.arange(40) < others, "b", "a").reshape(2, 20).T.tolist()
     scores = scores_of(np.random.default_rng(0).integers(2, size=(20, 2)) * 1.0, names)
-    assert (pooled(Case(shards=20, rollouts=2).spec, scores)[0].unchecked_workers or []) == named
+    assert (
+        pooled(Case(shards=20, rollouts=2).spec, scores, name_of=NAME_OF)[0].unchecked_workers or []
+    ) == named
 
 
 def test_the_only_worker_that_has_what_a_group_needs_is_named():
     spec = structs.replace(Case(shards=40, groups=4).spec, group_needs={"g0": ["gpu"]})
     names = [["gpu" if shard < 10 else f"w{shard % 2}"] for shard in range(40)]
-    assert pooled(spec, scores_of(np.arange(40.0)[:, None] % 3 / 2, names))[0].unchecked_workers == ["gpu"]
+    assert pooled(spec, scores_of(np.arange(40.0)[:, None] % 3 / 2, names), name_of=NAME_OF)[
+        0
+    ].unchecked_workers == ["gpu"]
 
 
 def test_groups_of_one_shard_still_check_each_other():
@@ -67,6 +73,13 @@ def test_a_job_of_the_last_format_is_pooled_as_its_nodes_would():
     plain = pooled(structs.replace(spec, task=None, redundancy="none"), scores)[0]
     assert old == structs.replace(plain, estimator_version=14) and not side.parts
     assert pooled(spec, scores, version_for(15))[0].interval != old.interval
+
+
+@pytest.mark.parametrize("passes", [False, True])
+def test_partial_credit_at_an_end_of_0_to_1_leaves_room_for_an_unseen_task(passes):
+    scores = abs(passes - 0.05 * np.random.default_rng(0).random((20, 1)))
+    spec, scores = Case(shards=20).spec, scores_of(scores, [[f"w{at % 4}"] for at in range(20)])
+    assert np.ptp(pooled(spec, scores)[0].interval) > 0.15 > 5 * np.ptp(pooled(spec, scores, 14)[0].interval)
 
 
 def test_a_goal_keeps_who_ran_its_baseline():

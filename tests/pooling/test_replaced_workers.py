@@ -67,7 +67,7 @@ def wave(seed, killed=6, rate=0.5, rollouts=10, by_shard=True, broken="", names_
 def test_a_wave_cuts_neither_the_workers_that_it_took_nor_the_new_ones(killed, rate, rollouts, names_losers):
     result, truth = wave(0, killed, rate, rollouts, names_losers=names_losers)
     assert not result.suspect_workers and result.estimate == pytest.approx(truth, abs=0.03)
-    assert holds(result.interval, truth) and np.ptp(result.interval) < 0.15
+    assert holds(result.interval, truth) and np.ptp(result.interval) < (0.15 if names_losers else 0.17)
 
 
 @pytest.mark.parametrize("killed", [1, 3])
@@ -126,6 +126,12 @@ def with_a_quick_worker(seed, taken, names_losers=True, is_steady=False, speed=1
 def test_other_workers_lost_draws_excuse_no_quick_broken_worker(taken, is_steady):
     for result, truth in (with_a_quick_worker(seed, taken, is_steady=is_steady) for seed in range(4)):
         assert result.suspect_workers == ["old0"] and result.estimate == pytest.approx(truth, abs=0.025)
+
+
+@pytest.mark.parametrize("taken", [1, 3, 5])
+def test_the_interval_allows_for_a_quick_worker_that_lost_draws_with_no_names_excuse(taken):
+    runs = [with_a_quick_worker(seed, taken, names_losers=False) for seed in range(4)]
+    assert all(holds(result.interval, truth) for result, truth in runs)
 
 
 def test_no_sound_worker_is_named_beside_one_that_ends_at_once_after_a_wave():

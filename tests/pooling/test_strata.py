@@ -44,8 +44,9 @@ def test_a_group_that_few_workers_could_run_counts_whole_and_is_not_in_doubt(cpu
         result, trusting = pooled(*job), pooled(*job, own_scores=True)
         assert abs(result.estimate - trusting.estimate) < trusting.stderr and not result.suspect_workers
         assert not result.flags["downweighted"]
-        widths.append(np.ptp(result.interval) / np.ptp(trusting.interval))
-    assert np.median(widths) < 1.1
+        without_room = pooled(*job, is_scheduled=False)  # for one wrong worker
+        widths.append([np.ptp(one.interval) / np.ptp(trusting.interval) for one in (without_room, result)])
+    assert (np.median(widths, axis=0) < [1.1, 1.4]).all()
 
 
 def test_a_group_that_lags_keeps_its_planned_weight():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from clippool.scheduler.census import Asked
 from tests.scheduler.test_halves import fleet_with, supplied, sweep
 
 
@@ -55,6 +56,14 @@ def test_of_two_workers_neither_is_suspected_and_no_job_waits():
     began, jobs = world.now, sweep(world, 4)
     assert len(world.loads) == 8 and jobs[0].over_at - began < 15 and world.rollouts == 400
     assert {one.standing for one in world.scheduler.statuses(world.now)} <= {"new", "good"}
+
+
+def test_a_job_that_awaits_a_check_still_wants_its_fleet():
+    """Or an autoscaler would remove the workers, and the job would close with the broken one's scores."""
+    world = fleet_with(3, lambda worker, _: worker != 1)
+    job = world.of_model("m", 50)
+    world.until(lambda: "cross-check" in (world.scheduler.waiting_for(job.token) or ""), 60)
+    assert sum(pool.wanted_slots for pool in world.scheduler.queue("t:run", Asked()).pools) == 24
 
 
 def test_sound_workers_load_each_checkpoint_twice_and_replay_nothing():

@@ -22,7 +22,7 @@ Range = tuple[float, float]
 
 # Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
 ESTIMATOR_VERSION = 15
-# It only added `one_worker`, so version 14 is still computed, for the jobs that its nodes may have to close.
+# Version 14 is still computed, for the jobs that its nodes may have to close. See `Settings.version`.
 ONE_WORKER_VERSION, ONE_WORKER_FORMAT = 15, 15
 VERSIONS = 14, 15
 
@@ -45,7 +45,11 @@ class Settings(Struct, frozen=True):
     is_uneven: bool = False  # its plan is of shards that differ in size
     strata: tuple[int, ...] = ()  # by group, if they differ in the workers that may run them
     is_scheduled: bool = False  # `clippool worker` ran it
-    version: int = ESTIMATOR_VERSION
+    version: int = ESTIMATOR_VERSION  # the last one lacks only some of the room in an interval
+
+    @property
+    def is_latest(self) -> bool:
+        return self.version == ESTIMATOR_VERSION
 
     @property
     def allows_for_one_worker(self) -> bool:

@@ -29,6 +29,8 @@ def add_rollout_readings(interval: Interval) -> None:
         interval.consider_rollouts("workers_cut", shift, kept)
     _if_cut_workers_lost_draws(interval, shared)
     _if_suspects_are_broken(interval, shared)
+    if fit.judge.survey.settings.is_latest and count(is_excused := shared.most_excused()):
+        _if_broken(interval, shared, is_excused)  # it may end every draw early, and have lost none
     if bias := shared.faint_bias():
         own = interval.primary
         interval.hold("workers_differ", own.mean - own.below - bias, own.mean + own.above + bias)
@@ -70,9 +72,13 @@ def _if_suspects_are_broken(interval: Interval, shared: SharedShards) -> None:
     """Of workers that differ only from each other, those on either side may be the broken ones."""
     for side in -1, 1:
         if count(suspects := (shared.suspects.side == side) & ~shared.cut_runners):
-            shift, is_emptied = shared.without(shared.ran_by(suspects))
-            is_out = np.where(shared.is_shared, is_emptied, suspects[shared.owner])
-            interval.consider_rollouts("workers_counted", shift, interval.fit.kept * ~is_out)
+            _if_broken(interval, shared, suspects)
+
+
+def _if_broken(interval: Interval, shared: SharedShards, suspects: Mask) -> None:
+    shift, is_emptied = shared.without(shared.ran_by(suspects))
+    is_out = np.where(shared.is_shared, is_emptied, suspects[shared.owner])
+    interval.consider_rollouts("workers_counted", shift, interval.fit.kept * ~is_out)
 
 
 def _if_far_rollouts_lie(interval: Interval, shared: SharedShards) -> None:

@@ -296,6 +296,14 @@ def _bounds(fit: Fit, kept: Floats) -> Range | None:
     spread, noise = most(x) + most(-x), fit.judge.survey.noise[HERE]
     if ends and not noise < spread < (ends[1] - ends[0]) / LOOSE:
         return ends
+    # Failures with a little partial credit lie at the foot of 0 to 1, and a pass may be yet unseen.
+    if (
+        ends == (0, 1)
+        and fit.judge.survey.settings.is_latest
+        and fit.judge.survey.is_tested
+        and min(-most(-x), 1 - most(x)) <= spread
+    ):
+        return ends
     passes = reports.range_of_passes(is_kept)
     if passes and noise < spread < passes[1] / most(reports.n[is_kept]) / LOOSE:
         return None  # pass rates that differ do so by a whole pass

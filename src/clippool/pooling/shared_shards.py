@@ -281,6 +281,10 @@ class SharedShards:
         variance = np.where(left > 1, squares / np.maximum(left * (left - 1), 1), usual)
         return np.where(self.is_thinned, np.sqrt(variance), claimed)
 
+    def most_excused(self) -> Mask:
+        """By runner, as in `WithinTasks`."""
+        return self._test.most_excused() & ~self.cut_runners if self._test else self.cut_runners[:0]
+
     def faint_bias(self) -> float:
         """The bias that a tenth of the workers would cause, if the unsuspected differ by more than chance."""
         if not (test := self._test):

@@ -254,6 +254,15 @@ class WithinTasks:
         found: Mask = self._suspects(self._unexplained(1.0) if self._lengths else self.sums) == 0
         return found
 
+    def most_excused(self) -> Mask:
+        """The quick worker that differs most, if it clearly does, and lost draws with no names excuse it."""
+        found = np.zeros(len(self._sum), bool)
+        if self._losses.in_job and self._losses.own is None and self._lengths and not count(self.suspects()):
+            squares = self._sum * self._sum / (self._variance + TINY)
+            squares *= (np.abs(self._sum) >= LEAST_SUM) & (self._lengths[0] < 0)
+            found[squares.argmax()] = squares.max() > _limit(count(self.is_tested))
+        return found
+
     def suspects(self) -> Floats:
         """For each worker, 1 if it stands out above the others, -1 if below, and else 0."""
         return self._suspects(self.sums)

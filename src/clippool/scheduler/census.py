@@ -9,7 +9,7 @@ import numpy as np
 from clippool.model.sharing import may_read
 from clippool.model.steering import DEFAULT_ROWS, Pool, Queue, QueuedJob, Running, Started
 from clippool.model.tokens import may_see_worker
-from clippool.scheduler import lengths, limits
+from clippool.scheduler import lengths, limits, placing
 from clippool.scheduler.columns import Array, before, grouped, totals, where
 from clippool.scheduler.dealing import are_present, are_sound
 from clippool.scheduler.eligibility import key_of_needs
@@ -98,7 +98,7 @@ def _parts(
 
 
 def wanted_slots(state: State) -> Array:
-    """By job: the work that runs or waits, within its limits."""
+    """By job: the work that runs or waits, within its limits. One that awaits a check keeps its fleet."""
     jobs = state.jobs
     fresh = jobs.undealt - jobs.kept_back
     calls = -(-fresh // jobs.shard_cards) + np.minimum(jobs.left - jobs.undealt, jobs.busy + 1)
@@ -106,6 +106,10 @@ def wanted_slots(state: State) -> Array:
     wanted = np.minimum(
         np.minimum(wanted, jobs.busy + limits.own_room(state)), np.where(jobs.is_out, 1, wanted)
     )
+    if len(held := where(jobs.is_held)):  # a check needs the very workers that are there
+        held = held.take(np.unique(jobs.audience.take(held), return_index=True)[1])
+        slots = placing.count_able(state, state.workers.slots * are_present(state)).take(held)
+        wanted[held] = np.maximum(slots - totals(jobs.audience, wanted, 0).take(jobs.audience.take(held)), 0)
     if state.limits.count:
         at_once = _at_once(state)
         for named in jobs.limits.T[jobs.limits.any(0)]:
