@@ -27,13 +27,13 @@ def held(kind, case, version=ESTIMATOR_VERSION, seeds=60):
     [
         ("jobs", Case(2, 50, 2, 0.9, 0.75)),
         ("jobs", Case(3, 100, 1, 0.7, 0.5, is_by_shard=True)),
-        ("groups", Case(2, 100, 4, 0.9, 0.75)),
+        ("groups", Case(2, 100, 4, 0.9, 0.85)),
         ("pairs", Case(2, 60, 4, 0.9, 0.7)),
         ("goals", Case(2, 1000, 1, 0.9, 0.85)),
     ],
 )
 def test_a_gap_too_small_to_prove_is_allowed_for(kind, case):
-    assert held(kind, case) >= 0.92 > held(kind, case, version=14)
+    assert held(kind, case) >= 0.95 > held(kind, case, version=14)
 
 
 @pytest.mark.parametrize(("workers", "most"), [(2, 1.4), (3, 1.4), (20, 1.1)])
