@@ -73,6 +73,11 @@ def test_a_job_without_that_metric_is_named(tmp_path):
     assert [(one.job, one.why) for one in found.left_out] == [("a", "without that metric")]
 
 
+def test_a_stored_metric_goes_with_a_files_however_each_is_spelt(tmp_path):
+    (path := tmp_path / "a.csv").write_text(as_csv("task_id,Correct", [(at, at % 2) for at in range(9)]))
+    assert compare(clippool.read_files(path, metrics="Correct"), clippool.read_files(path)).difference == 0
+
+
 def test_a_job_that_was_cut_short_says_how_far_it_got():
     whole, other = scored("whole", 0.5), scored("short", 0.5)
     stop = Stop(outcome="unmet", shards=100, look=3, looks=3, z=2.2)

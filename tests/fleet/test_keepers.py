@@ -45,3 +45,5 @@ def test_a_limit_that_was_long_unused_keeps_its_last_size_while_the_ledger_is_do
     assert allowed_at(0) == 3
     port.limits.side_effect = Unavailable("no quorum")
     assert allowed_at(60) == 3
+    port.limits.side_effect = [Unavailable("no quorum"), {"x": Limit("x", 1)}]
+    assert allowed_at(120) == 1

@@ -51,6 +51,33 @@ def test_a_summary_that_the_rollouts_do_not_bear_out_is_refused_by_name(tmp_path
         read_paths(tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("summary.csv", "task,score\nmath,30\nlaw,70\n"),
+        ("metrics.csv", "metric,score\nmean,0.5\nmedian,0\n"),
+        ("summary.csv", "suite,task_id,score\nx,0,1\nx,1,0.5\n"),
+        ("summary.csv", "task_id,score\n0,2\n1,1\n"),
+        ("key.csv", "task_id,score.note,correct\n0,a,B\n1,b,C\n"),
+    ],
+)
+def test_a_runs_other_tables_add_no_task(tmp_path, name, text):
+    write(tmp_path / "run.jsonl", *({"task_id": at, "score": [at < 2, at < 1]} for at in range(6)))
+    (tmp_path / name).write_text(text)
+    assert figures(read_paths(tmp_path))[:3] == (0.25, 6, 12)
+
+
+def test_a_summary_is_no_further_trial_and_a_stale_one_no_further_run(tmp_path):
+    for at in range(10):
+        write(tmp_path / "trials" / f"{at}" / "result.json", {"score": at % 2})
+    write(tmp_path / "trials" / "summary.json", {"score": 50})
+    assert figures(read_paths(tmp_path))[:2] == (0.5, 10)
+    write(tmp_path / "stale" / "run.jsonl", *passes(4, 30))
+    write(tmp_path / "stale" / "summary.jsonl", *passes(5, 30))
+    with pytest.raises(Invalid, match="may be a summary"):
+        read_paths(tmp_path / "stale")
+
+
 def suites(folder, odd_cell):
     for suite, count in {"math": 24, "law": 3}.items():
         rows = [{"suite": suite, "task_id": at, "correct": at < count} for at in range(30)]

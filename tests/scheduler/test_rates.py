@@ -186,6 +186,21 @@ def test_an_urgent_job_that_is_refused_stops_preempting():
     assert world.run_to(40) and len(job.lost) <= 8
 
 
+def test_an_urgent_job_preempts_again_after_a_moment_of_refusals():
+    def run_of(_, held):
+        return 600 if held.token == low.token else REFUSED if world.time < 3 else 1
+
+    world = Limited([8], run_of, {})
+    low = world.submit(1000)
+    assert world.finish(world.run_to(2).submit(16, priority=5, preempts=True)) < 30
+
+
+def test_a_job_that_is_always_refused_does_not_starve_its_teams_next():
+    world = limited([32], lambda _, held: REFUSED if held.token == first.token else 0.5, 32)
+    first = world.submit(10_000, limits=("x",))
+    assert world.finish(world.run_to(10).submit(200, limits=("x",))) < 40
+
+
 def wanted(world):
     return {one.need: one.wanted_slots for one in world.scheduler.queue("t", census.Asked()).pools}
 

@@ -97,12 +97,17 @@ def headlines(a: Job, b: Job) -> tuple[str | None, str | None]:
     """Each job's name for the metric that leads. An unnamed metric goes with the other job's first."""
     if not a.spec.metrics or not b.spec.metrics:
         return None, None
+    spelt = {_unspelt(name): name for name in b.spec.metrics}
     for name in a.spec.metrics:
-        if name in b.spec.metrics:
-            return name, name
+        if other := name if name in b.spec.metrics else spelt.get(_unspelt(name)):
+            return name, other
     raise Conflict(
         f"jobs {a.id} and {b.id} have no metric in common: {list(a.spec.metrics)} and {list(b.spec.metrics)}"
     )
+
+
+def _unspelt(metric: str) -> str:
+    return "".join(filter(str.isalnum, metric)).casefold()
 
 
 def value_range_of(spec: Spec, metric: str | None) -> tuple[float, float] | None:

@@ -1,6 +1,7 @@
 """Carries the `loans` of named limits between leaders and keepers. A keeper is where its name hashes."""
 
 import math
+from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 
@@ -108,6 +109,8 @@ class Keepers:
         try:
             self._sizes = self._last_sizes = await self._port.limits(is_fresh=self._sizes is None)
         except Unavailable:  # jobs go on without the ledger
-            self._sizes = self._last_sizes or await self._port.limits(is_fresh=False)
+            with suppress(Unavailable):
+                self._last_sizes = await self._port.limits(is_fresh=False)
+            self._sizes = self._last_sizes
         finally:
             self._read_at = self._port.now() + READ_EVERY_S

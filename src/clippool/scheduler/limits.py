@@ -166,6 +166,11 @@ def share_out(state: State, supply: Array) -> Array:
     """By job: as much of its supply as its named limits allow. Each is shared as the fleet's seats are."""
     named, free = state.jobs.limits, _free(state)
     supply = np.minimum(supply, free.take(named).min(1))
+    if (is_resting := _are_learnt(state) & (state.limits.per_s <= 1)).any():
+        # Its rare tries go first to the jobs that have not been refused, which may call another service.
+        is_refused = state.jobs.handed_back >= STREAK
+        is_resting &= by_limit(state, supply * ~is_refused) > 0
+        supply *= ~(is_refused & is_resting.take(named).any(1))
     for limit in where(by_limit(state, supply) > free).tolist():
         if (own := supply * (is_under := (named == limit).any(1))).sum() > free[limit]:
             served, counts, _ = state.limits.shares[limit].split(own, free.item(limit), is_under)

@@ -18,12 +18,16 @@ from clippool.scheduler.strikes import STREAK
 from clippool.scheduler.tables import ACTIVE, OPEN, TRIAL
 from clippool.wire.fleet import Do, Happened
 
+MIN_PAUSE_S = 10.0
+
 
 def review(state: State, dealer: Dealer, waiting: Array, now: float) -> None:
     """`waiting` has the grants that have not been heard to start."""
     draws, jobs, workers = state.draws, state.jobs, state.workers
     is_urgent = (dealer.supply > 0) | (np.bincount(draws.job.take(waiting), minlength=jobs.capacity) > 0)
-    preempts = jobs.preempts & (jobs.handed_back < STREAK)  # or it would not use the slots
+    # One that is refused would not use the slots. It finds out again, ever more seldom.
+    pause_s = np.maximum(2 * (jobs.rests_until - jobs.troubled_since), MIN_PAUSE_S)
+    preempts = jobs.preempts & ((jobs.handed_back < STREAK) | (now > jobs.rests_until + pause_s))
     urgent = where(is_urgent & preempts & (jobs.stage == ACTIVE) & dealer.are_passing())
     for rank in distinct(jobs.owner[urgent] << 32 | 2**31 - jobs.priority[urgent]).tolist():
         is_own, priority = jobs.owner == rank >> 32, 2**31 - (rank & 0xFFFFFFFF)

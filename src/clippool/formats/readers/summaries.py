@@ -1,8 +1,10 @@
 """Which of a folder's files hold rollouts. A name alone never leaves a file out."""
 
+import math
 import re
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections import Counter
+from collections.abc import Callable, Collection
+from itertools import chain, islice
 from pathlib import PurePath
 from statistics import fmean
 
@@ -11,7 +13,7 @@ from clippool.formats.cells.numbers import read_column
 from clippool.formats.planning.metrics import NoScores, find_metrics
 from clippool.formats.readers.sources import Source, naming
 from clippool.formats.rules import Rules
-from clippool.formats.table import Table, listed, plain
+from clippool.formats.table import FILE, Table, listed, plain
 from clippool.model.errors import Invalid
 
 _SUMMARY = re.compile(r"summar(y|ies)|aggregated?|metrics|stat(istic)?s|totals?|leaderboard|overview|overall")
@@ -69,7 +71,9 @@ class _Folder:
             layouts[_columns(table)] += len(table)
             self._ids.update(dict.fromkeys(map(plain, self._id_headings(table)), len(table)))
         self._usual = max(layouts, key=lambda one: (layouts[one], len(one)), default=frozenset())
-        self._main = [table for table in scored.values() if _columns(table) >= self._usual]
+        main = {source: table for source, table in scored.items() if _columns(table) >= self._usual}
+        plainly = [table for source, table in main.items() if not _is_named_a_summary(source)]
+        self._main, self._are_all_named = plainly or list(main.values()), not plainly
         self._rows, self._largest = layouts.total(), max(map(len, scored.values()), default=0)
         self._names = {PurePath(one.name).name for one in scored}
         self._known: dict[tuple[bool, bool], dict[Key, list[float]]] = {}
@@ -77,39 +81,40 @@ class _Folder:
     def has_rollouts(self, source: Source) -> bool:
         """Of a file with scores. Raises if it may as well be a summary."""
         table = self._scored[source]
-        own, is_main = self._id_headings(table), _columns(table) >= self._usual
+        own, is_usual = self._id_headings(table), _columns(table) >= self._usual
         if self._has_harness:
             return len(table) > 1 and bool(own)
-        if is_main and len(self._usual) > 1:
-            return not (_is_named_a_summary(source) and self._is_of_others(source, table))
+        if is_usual and (self._are_all_named or not _is_named_a_summary(source)):
+            return True
+        if _is_named_a_summary(source):
+            return self._is_no_summary(source, is_peer=is_usual and len(self._usual) > 1)
         if len(table) == 1:
             is_kept = self._has_usual_ids(table) or (self._largest == 1 and bool(own or not self._ids))
         else:
             is_kept = bool(own) or not (self._ids and headings_of(table, self._rules, "group"))
-        if not is_kept or is_main:
-            return is_kept
-        scores, is_named = self._scores_of_main(table), _is_named_a_summary(source)
-        if self._has_means(table, scores):  # of one score each, it may be a run, or an export
-            return not is_named and all(len(own) < 2 for own in scores.values())
-        if is_named and set(self._keys(table, table)) <= scores.keys():
-            raise Invalid(
-                f"{source.name} may be a summary, but its scores are not the means of the other files'. "
-                "Name the files to read, with it or without it"
-            )
-        return True
+        # Of one score each, it may be a run, or an export.
+        has_many = any(len(scores) > 1 for scores in self._scores_of_main(table).values())
+        return is_kept and not (has_many and self._is_made_by(fmean, table))
 
-    def _is_of_others(self, source: Source, table: Table) -> bool:
-        """Whether it has the means of tasks whose rollouts differ. No further run would score just those."""
-        others = (one for name, one in self._scored.items() if not _is_named_a_summary(name))
-        scores = self._scores(table, others)
-        return any(len(set(own)) > 1 for own in scores.values()) and self._has_means(table, scores)
+    def _is_no_summary(self, source: Source, *, is_peer: bool) -> bool:
+        """Its name suggests one, as that of a subject may. A *peer* has all of the main files' columns."""
+        table = self._scored[source]
+        if not self._has_usual_ids(table):
+            return is_peer
+        is_apart = FILE in self._rules.named.values() or self._rules.repeats == "apart"
+        if (is_peer and is_apart) or not set(self._keys(table, table)) <= self._scores_of_main(table).keys():
+            return True
+        if any(self._is_made_by(way, table) for way in (fmean, _percent, sum, max)):
+            return False
+        raise Invalid(
+            f"{source.name} may be a summary, but the other files' scores of its tasks do not give its own. "
+            "Name the files to read, with it or without it"
+        )
 
     def may_have_scores(self, table: Table) -> bool:
-        """Of a file with none that can be read: whether its tasks have the others' column of scores."""
-        if self._has_harness or (len(table) == 1 < self._largest and not self._has_usual_ids(table)):
-            return False
-        needed = {plain(one) for one in self._score_headings(self._main[0])}
-        return needed <= _columns(table) and (self._has_usual_ids(table) or _columns(table) >= self._usual)
+        """Of a file with none that can be read: whether it has all of the main files' columns."""
+        is_one_figure = len(table) == 1 < self._largest and not self._has_usual_ids(table)
+        return not (self._has_harness or is_one_figure) and _columns(table) >= self._usual
 
     def has_crashes(self, source: Source, table: Table) -> bool:
         """Of a file with no scores. A rollout that crashed may have a record like the others."""
@@ -131,7 +136,9 @@ class _Folder:
         return any(2 * self._ids[plain(heading)] > self._rows for heading in self._id_headings(table))
 
     def _roles(self, table: Table) -> tuple[bool, bool]:
-        return bool(headings_of(table, self._rules, "group")), bool(self._id_headings(table))
+        """Whether it names its groups, as the main files do, and whether it names its tasks."""
+        has_groups = all(headings_of(one, self._rules, "group") for one in (table, *self._main[:1]))
+        return has_groups, bool(self._id_headings(table))
 
     def _keys(self, table: Table, like: Table) -> list[Key]:
         """Each row's group and task, as far as the file `like` names those."""
@@ -140,35 +147,37 @@ class _Folder:
         parts = [table.labels(tuple(sorted(own, key=plain)[:1])) for own in wanted]
         return [tuple(part.texts[part.code[row]] for part in parts) for row in range(len(table))]
 
-    def _values(self, table: Table) -> list[float]:
-        values: list[float] = read_column(
-            "score", table.merged(self._score_headings(table)), "."
-        ).values.tolist()
-        return values
-
-    def _scores(self, like: Table, tables: Iterable[Table]) -> dict[Key, list[float]]:
-        found = defaultdict[Key, list[float]](list)
-        for table in tables:
-            for key, value in zip(self._keys(table, like), self._values(table), strict=True):
-                found[key] += [value] * (value == value)
-        return found
+    def _values(self, table: Table) -> list[list[float]]:
+        """Each row's scores."""
+        rows = [cell if type(cell) is list else [cell] for cell in table.merged(self._score_headings(table))]
+        values = iter(read_column("score", list(chain.from_iterable(rows)), ".").values.tolist())
+        return [[one for one in islice(values, len(row)) if not math.isnan(one)] for row in rows]
 
     def _scores_of_main(self, like: Table) -> dict[Key, list[float]]:
         if (roles := self._roles(like)) not in self._known:
-            self._known[roles] = self._scores(like, self._main)
+            found = self._known[roles] = {}
+            for table in self._main:
+                for key, values in zip(self._keys(table, like), self._values(table), strict=True):
+                    found.setdefault(key, []).extend(values)
         return self._known[roles]
 
-    def _has_means(self, table: Table, scores: dict[Key, list[float]]) -> bool:
-        """Whether each of its rows is the mean of those scores of the row's task or group."""
-        keys, values = self._keys(table, table), self._values(table)
-        if len(set(keys)) < len(keys) or not all(map(scores.get, keys)):
+    def _is_made_by(self, way: Callable[[list[float]], float], table: Table) -> bool:
+        """Whether each of its rows is what the main files' scores of that task or group come to."""
+        scores, keys, rows = self._scores_of_main(table), self._keys(table, table), self._values(table)
+        pairs = [(scores.get(key), row[0]) for key, row in zip(keys, rows, strict=True) if row]
+        if len(set(keys)) < len(keys) or not pairs:
             return False
-        slack = 0.5000001 * 10.0 ** -_decimals(values)
-        return all(abs(fmean(scores[key]) - value) <= slack for key, value in zip(keys, values, strict=True))
+        slack = 0.5000001 * 10.0 ** -_decimals([value for _, value in pairs], way is _percent)
+        return all(own and abs(way(own) - value) <= slack for own, value in pairs)
 
 
-def _decimals(values: Collection[float]) -> int:
-    return next((at for at in range(_MIN_DECIMALS, 9) if all(round(one, at) == one for one in values)), 9)
+def _percent(scores: list[float]) -> float:
+    return 100 * fmean(scores)
+
+
+def _decimals(values: Collection[float], is_percent: bool) -> int:
+    tried = range(0 if is_percent else _MIN_DECIMALS, 9)
+    return next((at for at in tried if all(round(one, at) == one for one in values)), 9)
 
 
 def _is_named_a_summary(source: Source) -> bool:
