@@ -1,6 +1,6 @@
 # A job with no shard size gives up its largest shards
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0.
 
 ## How it showed
 
@@ -11,4 +11,6 @@ It was final at 0.657 [0.639, 0.674], and the mean of its rollouts is 0.579. Wit
 
 `endgame._can_spare` counts rows, and such a job has one row for each shard. So it takes a running shard to weigh as much as any other, though the estimate weighs shards by their rollouts, and a long shard is likely a large one.
 
-[A test](../tests/known_issues/test_summed_rows.py) is expected to fail.
+[A test](../tests/scheduler/test_waits.py) failed before the fix.
+
+**Fix.** A shard function's job with no size waits for all of its shards, unless each shard weighs alike. So its slowest shard now sets its time.

@@ -1,5 +1,7 @@
 """Open bugs of jobs that wait beside idle workers, close too soon, or pass their limits."""
 
+import math
+
 import pytest
 
 from clippool.model.causes import Cause
@@ -35,6 +37,17 @@ def test_rollouts_that_fit_the_deadline_are_not_stopped_as_hung():
     world = Script([10, 10], lambda *_: 68, turn_s=0.5)
     job = world.submit(10, deadline_s=105)
     assert world.run_to(80) and not job.lost
+
+
+@known("a reloaded job estimates its unscored rollouts from a sample of its scores")
+def test_a_new_leader_gives_up_no_draw_that_the_coverage_needs():
+    def run_of(_, held):
+        return Run(25 if held.shard < 7 else 0.5, (math.nan if held.shard % 1400 == 700 else held.shard % 2,))
+
+    world = Script([5000, 5000], run_of, turn_s=0.1)
+    job = world.submit(10_000, min_coverage=0.999)
+    world.when(6, world.new_leader)
+    assert world.end() and len(job.lost) <= 3
 
 
 @known("each batch of replays is a job of its own, with a cap of its own")

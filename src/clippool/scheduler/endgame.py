@@ -154,6 +154,8 @@ def _can_spare(state: State, job: int, unknown: Array) -> bool:
     ranges = [(spec.metric_ranges or {})[name] for name in spec.metric_names] or [spec.value_range]
     if spec.close == "hold" or not (all(ranges) or state.jobs.is_pass_fail[job]):
         return False
+    if state.has_shard_workers and not spec.most_rollouts and spec.weighting != "shards":
+        return False  # a shard that still runs may have any number of rollouts
     if size - blanks[-1].max() - len(unknown) < spec.min_coverage * size:
         return False
     missing = np.append(np.bincount(unknown, minlength=len(count) - 1), len(unknown))[:, None]

@@ -104,7 +104,9 @@ def weigh(state: State, only: Part, now: float) -> tuple[int, list[Weighed]]:
 
 def _are_current(state: State, kept: Array) -> Array:
     tokens = np.ascontiguousarray(kept["token"])
-    return (state.jobs.token.astype(np.uint32).take(kept["job"], mode="clip") == tokens) & (tokens > 0)
+    known = np.append(state.jobs.token.astype(np.uint32), np.uint32(0))  # a row past the table's end has none
+    flags: Array = (known.take(kept["job"], mode="clip") == tokens) & (tokens > 0)
+    return flags
 
 
 def _are_whole(state: State, job: Array, worker: Array) -> Array:

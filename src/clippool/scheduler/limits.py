@@ -115,6 +115,12 @@ def room(state: State) -> Array:
     return np.minimum(own_room(state), _free(state).take(state.jobs.limits).min(1))
 
 
+def are_open(state: State, job: int) -> bool:
+    """Whether the keepers of its limits have said that none is 0."""
+    own = (named := state.jobs.limits[job]).compress(named)
+    return bool(((state.limits.size[own] > 0) & (state.limits.lapses_at[own] > -math.inf)).all())
+
+
 def review(state: State, now: float) -> None:
     """Call it before anything is granted."""
     limits = state.limits

@@ -159,9 +159,14 @@ class Replays:
         self._waiting, self._granted, self._began_at, self._stalls_at = replays, 0, now, math.inf
 
     def _grant(self, state: State, now: float) -> int:
-        """A probation may always run one, so that a full limit does not keep a mended worker out."""
+        """A probation may always run one, so that a full limit does not keep a mended worker out.
+
+        A limit of 0 is not full, but shut.
+        """
         room, before = limits.room(state).item(self.job), self._granted
-        room = max(room, self.is_probation and not state.jobs.busy[self.job])
+        room = max(
+            room, self.is_probation and not state.jobs.busy[self.job] and limits.are_open(state, self.job)
+        )
         for worker, first in self._waiting[:room]:
             if state.workers.is_linked[worker] and not state.drains.among(np.array([worker])).item():
                 number = trials.FIRST_REPLAY + int(state.random.integers(trials.FIRST_TRIAL // 4))
