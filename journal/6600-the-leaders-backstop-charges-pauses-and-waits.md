@@ -16,3 +16,5 @@ With a declared limit it always gives the declared score. Only a learnt limit as
 [A test](../tests/scheduler/test_backstop.py) failed before the fix.
 
 **Fix.** Only a worker knows what to charge, so the leader's backstop gives no declared score, and the rollout runs again. It now also waits for the four limits that a worker allows.
+
+An older test expected the declared score from a worker that ignores its limit. To the leader, that looks just like one that rightly does not charge a wait. The test now expects a listed time-out, and no score.

@@ -150,7 +150,8 @@ def test_a_declared_limit_that_a_worker_ignores_is_enforced():
     world = World(lambda held, random: setattr(held, "timeout_s", 0) or HANG, turn_s=0.1)
     world.worker()
     job = world.submit(1, 1, rollout_timeout_s=1, cleanup_s=1, score_on_timeout=0)
-    assert 9 < world.finish() < 11 and job.scores() == {0: 0}
+    assert 9 < world.until(lambda: job.lost) < 12 and job.lost[0].cause == Cause.TIMEOUT
+    assert world.finish() and job.scores() == {0: None}, "only its worker knows what to charge it"
 
 
 @pytest.mark.parametrize(

@@ -54,3 +54,17 @@ def test_a_record_of_a_row_past_the_end_of_the_jobs_table_is_not_current():
     state.jobs.token[-1] = job.token
     kept = np.array([(state.jobs.capacity, job.token % 2**32)], [("job", np.intp), ("token", np.uint32)])
     assert not evidence._are_current(state, kept).any()
+
+
+def test_a_last_try_does_not_wait_for_the_one_busy_worker_that_has_scored():
+    def run_of(_, held):
+        if held.token != job.token:
+            return 1e4
+        return 0.5 if not held.shard or held.draw == 2 else None
+
+    world = Script([1] * 4, run_of)
+    job = world.submit(2, deadline_s=120)
+    world.until(lambda: job.scores())
+    [proven] = [one.worker for one in world.starts if not one.shard]
+    world.submit(1, without_workers=[one.info.name for one in world.workers if one is not proven])
+    assert world.finish(job, most_s=100) and len(job.scores()) == 2

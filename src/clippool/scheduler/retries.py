@@ -24,6 +24,7 @@ from clippool.scheduler.tables import CLAIMED, ENDED, JOB_MARKS, NO_LIMIT, QUEUE
 FIRST_RETRY_S, MAX_RETRY_S = 2.0, 8.0  # three tries outlast a fault of 5 s, even in a job of one shard
 RETRIES_PER_DEADLINE = 30
 OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
+PROVEN_WAIT_S = 60.0  # for which a risky try waits for a busy worker that has scored in its job
 PASS_S = 0.1  # a rerun that was passed over lets other work go first for this long
 SUSPECT_DEATHS = 2  # one is most often the worker's own
 DEATHS_PER_FAILURE = 2
@@ -254,7 +255,7 @@ def may_run_on(state: State, reruns: Array, worker: Array, has_others: Array, no
     draws = state.draws
     may_run: Array = ~((draws.loser[reruns] == worker) & (now < draws.shuns_until[reruns]) & has_others)
     if len(at := where(draws.has_failed[reruns] | (draws.deaths[reruns] > 0))):
-        may_run[at] &= ~(_are_doubted(state, reruns[at], worker[at]) & has_others[at])
+        may_run[at] &= ~(_are_doubted(state, reruns[at], worker[at], now) & has_others[at])
     if len(suspects := where(may_run & (draws.deaths[reruns] >= SUSPECT_DEATHS))):
         # Rollouts that may kill are kept apart, more strictly with each death, so that the innocent finish.
         held = where((draws.deaths >= SUSPECT_DEATHS) & draws.is_busy)
@@ -268,7 +269,7 @@ def may_run_on(state: State, reruns: Array, worker: Array, has_others: Array, no
     return may_run
 
 
-def _are_doubted(state: State, reruns: Array, worker: Array) -> Array:
+def _are_doubted(state: State, reruns: Array, worker: Array, now: float) -> Array:
     """A worker that has given the job no score may be broken, and must not use up a rollout's tries.
 
     So it leaves to others a rollout that it lost before, even in an earlier run. It leaves to those that have
@@ -281,7 +282,10 @@ def _are_doubted(state: State, reruns: Array, worker: Array) -> Array:
     is_fit = workers.is_linked & (workers.slots > 0) & ~workers.is_failing & (workers.slowness == 1)
     is_risky = (draws.failures[reruns] + 1 >= state.jobs.max_attempts[job]) & draws.is_charged[reruns]
     is_risky |= (draws.deaths[reruns] >= SUSPECT_DEATHS) | (workers.streak[worker] > 0)
-    is_risky &= workers.has_scored[is_fit].any(0)[marks]
+    # But one that is full of other work may not be free for hours.
+    has_room = workers.has_scored[is_fit & (workers.busy < workers.slots)].any(0)[marks]
+    is_patient = now < draws.shuns_until[reruns] + np.minimum(PROVEN_WAIT_S, longest_wait_s(state, job))
+    is_risky &= has_room | is_patient & workers.has_scored[is_fit].any(0)[marks]
     has_died = (workers.account[draws.loser[reruns]] == workers.account[worker]) & (draws.deaths[reruns] > 0)
     has_died &= (workers.account[is_fit] != workers.account[is_fit][:1]).any()
     return ~is_proven & (is_risky | has_died)

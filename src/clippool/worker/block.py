@@ -3,6 +3,7 @@
 The leader hears only of the whole block. So the worker gives its rollouts their declared scores and retries.
 """
 
+import math
 from collections import Counter
 
 from msgspec.structs import replace
@@ -14,6 +15,8 @@ from clippool.worker.draw import Draw, summary_at
 from clippool.worker.messages import Ended
 
 NEXT = 63  # the urgency of a block's later rollouts
+
+MAX_REFUSED_S = 10.0
 
 
 class Block:
@@ -27,6 +30,7 @@ class Block:
         self._scores: list[Scores] = []
         self._lost = Counter[int]()  # the first draws that were, by cause
         self._tries, self._cause, self._has_scored = 0, 0, False
+        self._refused_at = math.inf  # its present rollout, for the first time
 
     def next_draw(self, id: int) -> Draw:
         seated, grant = self.seated, self.seated.grant
@@ -47,7 +51,10 @@ class Block:
         elif end.kind is Happened.FAILED and declared:
             self._add([declared.get(name) for name in self._names], True)
         elif end.kind is Happened.HANDED_BACK and (self._scores or self._tries):
-            return None  # only this rollout waits, since the earlier ones have been drawn
+            # Only this rollout waits, since the earlier ones have been drawn. But not with its seat for long.
+            self._refused_at = min(self._refused_at, end.at)
+            is_brief = end.at + end.retry_s <= self._refused_at + MAX_REFUSED_S
+            return None if is_brief else replace(end, kind=Happened.LOST, cause=Cause.PREEMPTED, retry_s=0)
         elif end.kind not in (Happened.FAILED, Happened.LOST) or end.cause is Cause.PREEMPTED:
             is_taken_back = end.kind is Happened.DENIED and self.seated.started_at is not None
             return replace(end, kind=Happened.LOST, cause=Cause.PREEMPTED) if is_taken_back else end
@@ -64,4 +71,4 @@ class Block:
     def _add(self, scores: Scores, has_scored: bool) -> None:
         self._scores.append(scores)
         self._lost[self._cause] += has_scored and self._tries > 0
-        self._tries, self._has_scored = 0, has_scored
+        self._tries, self._has_scored, self._refused_at = 0, has_scored, math.inf

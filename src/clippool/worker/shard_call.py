@@ -168,9 +168,9 @@ class ShardCall(Draw):
         if self._together_at is not None:
             self._seconds = end.at - self._together_at
             # They may be in the order of finishing, whose last are the slow outcomes. But a seeded job has
-            # promised the same list in every call.
+            # promised the same list in every call, of which a top-up takes just those last ones.
             is_sample = len(self.members) < blocks.rows - blocks.row_of(self._first)
-            if is_sample and not (end.is_in_order or self.brief.is_seeded):
+            if is_sample and not end.is_in_order and (self.brief.from_job or not self.brief.is_seeded):
                 Random(f"{self.brief.seed} {self.shard}").shuffle(self._scores)
         self._is_doubtful |= end.is_doubtful
         if blocks.rollouts == 1:

@@ -46,3 +46,4 @@ async def test_a_refusal_costs_a_block_only_the_rollout_that_was_refused():
     refused_once = "import os\nif not os.path.exists('no'):\n os.mkdir('no')\n raise clippool.RetryLater(0.2)"
     async with rig_of(BLOCK) as rig:
         assert await block(rig, {"6": refused_once}) == ("SCORED", (5.5,), [4, [4], [5]])
+        assert (await block(rig, {"6": "raise clippool.RetryLater(60)"}))[0] == "LOST PREEMPTED"

@@ -159,6 +159,13 @@ async def test_a_seeded_lists_scores_stay_with_their_rollouts():
         assert [row.scores[0] for row in rows] == [*range(8), 5, 6, 7]
 
 
+async def test_a_seeded_lists_top_up_is_a_fair_sample():
+    async with rig_of("def run(shard): return [1] * 4 + [0] * 4", 1) as rig:
+        fields = {"first": 4, "is_seeded": True, "from_job": "first"}
+        await rig.ended(added := [row for seed in range(60) for row in shard(rig, 8, seed=seed, **fields)])
+        assert sum(row.scores[0] for row in added) / 240 == pytest.approx(0.5, abs=0.08)
+
+
 async def test_a_list_answers_grants_that_come_after_its_end():
     async with rig_of("def run(shard): return list(range(100))", 1) as rig:
         rig.leader.seats = 16
