@@ -1,6 +1,6 @@
 # A second restore drops an open job's newer reports
 
-An independent test of the operator's tools, run by a model, found this on 0.16.0. It is not fixed, and [a test](../tests/known_issues/test_resumed_jobs.py) is expected to fail.
+An independent test of the operator's tools, run by a model, found this on 0.16.0. The script is `ops-second-restore-drops-newer-reports`.
 
 ## How it showed
 
@@ -9,3 +9,9 @@ A series was restored into a new cluster while its own still ran, as for a rehea
 ## The cause
 
 `Restorer._add_to_its_own` answers that a job lacks nothing if an earlier restore has interrupted it, and never compares it with the series.
+
+## The fix
+
+An interrupted job is compared with the series. If it is outdated, the series gets a new copy under the next free id. `resume` takes the copy that has all of its series, and names the new job `JOB-resumed` unless the outdated copy has been resumed.
+
+The test is `test_a_second_restore_brings_the_reports_that_were_saved_since_the_first` in `tests/backup/test_resumed_jobs.py`.

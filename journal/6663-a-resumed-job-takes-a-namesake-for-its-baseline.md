@@ -1,6 +1,6 @@
 # A resumed job takes a namesake for its baseline
 
-An independent test of the operator's tools, run by a model, found this on 0.16.0. It is not fixed, and [a test](../tests/known_issues/test_resumed_jobs.py) is expected to fail.
+An independent test of the operator's tools, run by a model, found this on 0.16.0. The script is `ops-resume-takes-namesake-for-baseline`.
 
 ## How it showed
 
@@ -9,3 +9,9 @@ A backup was restored into a cluster in which another team's job had the id of a
 ## The cause
 
 `_resume` submits the old spec without its `baseline_scores`, and `Jobs._proposal` reads the baseline anew by its id, with no check of identity or access.
+
+## The fix
+
+A job keeps the baseline's scores that its `from_job` holds, if it names the same baseline. A team's own `from_job` had the same fault.
+
+The test is `test_a_resumed_job_keeps_its_own_baseline` in `tests/backup/test_resumed_jobs.py`, with the one after it.

@@ -1,6 +1,6 @@
 # A resumed job lists its saved scores as reruns
 
-An independent test of the operator's tools, run by a model, found this on 0.16.0. It is not fixed, and [a test](../tests/known_issues/test_resumed_jobs.py) is expected to fail.
+An independent test of the operator's tools, run by a model, found this on 0.16.0. The script is `ops-resume-marks-saved-scores-as-reruns`.
 
 ## How it showed
 
@@ -9,3 +9,9 @@ A job with `max_rollouts_per_shard` lacked one rollout of each shard's 20 when e
 ## The cause
 
 `interrupted._close` marks single rollouts only if the spec plans them. Otherwise it marks the whole shard as failed.
+
+## The fix
+
+Single rollouts are marked under `max_rollouts_per_shard` too.
+
+The test is `test_an_interrupted_jobs_saved_scores_stay_first_draws_under_max_rollouts` in `tests/backup/test_resumed_jobs.py`.

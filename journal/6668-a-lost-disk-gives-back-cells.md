@@ -1,6 +1,6 @@
 # A lost disk gives its draws back as cells
 
-An independent test of the operator's tools, run by a model, found this on 0.16.0. It is not fixed, and [a test](../tests/known_issues/test_restored_draws_as_cells.py) is expected to fail.
+An independent test of the operator's tools, run by a model, found this on 0.16.0. The script is `ops-lost-disk-shrinks-shards`.
 
 ## How it showed
 
@@ -9,3 +9,9 @@ Two disks were lost, and one was put back after `accept-loss`, as the runbook sa
 ## The cause
 
 `give_back` goes through `top_up`, whose cells have no size and no version.
+
+## The fix
+
+[Draws go back as draws](6700-draws-go-back-as-draws.md). A found disk's pieces are now dated too, or the reports of a copy under a new id would expire at once.
+
+The test is `test_a_result_names_the_code_of_the_scores_that_a_lost_disk_gave_back` in `tests/backup/test_whole_draws.py`.

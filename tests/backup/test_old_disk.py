@@ -31,6 +31,7 @@ def worker(site, *, is_first=False, modules=("slow_ones", "early_ones"), task=TA
         (site.dir / f"{module}.py").write_text(task)
     env = os.environ | site.env() | {"IS_FIRST": "1" * is_first}
     arguments = command("worker", *(f"--task={module}:run" for module in modules), "--concurrency", 40)
+    arguments.append("--task-version=one")
     with subprocess.Popen(arguments, env=env, cwd=site.dir) as process:
         try:
             yield
@@ -97,27 +98,28 @@ def taken_over(client, job):
     return counted(client, copy)
 
 
+def copy_of(recovered, job):
+    """One that has its draws, which a closed job cannot take."""
+    [found] = (one for one in recovered.summary["beside"] if recovered.summary["renamed"][one] == job)
+    return found
+
+
 def test_a_redo_on_the_old_disk_voids_the_reports_that_it_lacked(recovered):
     assert counted(recovered.client, "redone") == [4]
 
 
 def test_a_job_that_closed_there_gets_the_others_as_late_reports(recovered):
-    assert recovered.summary["closed_early"] == [
-        "closed",
-        "closed-after-a-redo",
-        "failed",
-        "partial",
-        "scheduled-closed",
-    ]
+    assert recovered.summary["closed_early"] == ["closed", "closed-after-a-redo", "failed"]
     assert taken_over(recovered.client, "closed") == [0, 1, 2, 3, 4]
     assert taken_over(recovered.client, "closed-after-a-redo") == [4]
 
 
 def test_the_draws_that_may_have_been_running_are_unknown(recovered):
     client = recovered.client
-    assert counted(client, "scheduled") == taken_over(client, "scheduled-closed") == [0, 1, 2, 3]
+    closed = copy_of(recovered, "scheduled-closed")
+    assert counted(client, "scheduled") == taken_over(client, closed) == [0, 1, 2, 3]
     with worker(recovered.site):
-        for name in "scheduled", "scheduled-closed-copy":
+        for name in "scheduled", f"{closed}-copy":
             assert client.job(name).result(timeout=90).unknown_draws == 6
 
 
@@ -126,9 +128,13 @@ def test_late_reports_come_with_the_failures_and_the_running_draws_that_bear_on_
     assert taken_over(client, "failed") == [0]
     report(client, "failed-copy", [1])
     assert client.job("failed-copy").result(timeout=90).unknown_draws == 20
-    taken_over(client, "partial")
+    taken_over(client, partial := copy_of(recovered, "partial"))
     with worker(recovered.site):
-        assert client.job("partial-copy").result(timeout=90).unknown_draws >= 2
+        assert client.job(f"{partial}-copy").result(timeout=90).unknown_draws >= 2
+
+
+def test_no_job_that_has_gone_on_is_resumed_from_its_copy(recovered):
+    assert recovered.site.verb("resume", recovered.series)["jobs"] == {}
 
 
 def test_a_restore_that_adds_no_score_makes_no_draw_unknown(recovered):

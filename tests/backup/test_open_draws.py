@@ -2,7 +2,6 @@
 
 import asyncio
 
-import numpy as np
 import pytest
 
 from clippool.model.draws import are_sent
@@ -12,7 +11,6 @@ from clippool.node.backup.reach import reach
 from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.series import Series
 from clippool.node.backup.stores import open_store
-from clippool.protocol.reports.draws.table import HAS_SCORE
 from clippool.server import changes
 from clippool.storage.encoding import CheckedJob, unpack_reports
 from tests.node.test_backup_late import operator_of
@@ -133,7 +131,7 @@ def test_old_disks_get_back_the_scores_that_came_first_though_the_same_draws_wer
         await backup.save()
         for _ in range(2):
             assert await topping_up.top_up(backup.operator, await backup.reach(), *backup.job())
-        assert np.flatnonzero(leader.holders()["n0/0"].table.draws.have_sent(HAS_SCORE)).tolist() == [4, 5]
+        assert not leader.holders()["n0/0"].table.draws.sent_count
         listed = await leader.rollouts()
         assert [(listed[1, at].scores, listed[1, at].uri) for at in (0, 1)] == [(1, "first")] * 2
         causes = [[loss.cause for loss in listed[0, at].lost] for at in range(3)]
@@ -177,8 +175,8 @@ def test_a_result_covers_the_series_only_if_it_has_all_its_draws(story, goes_bac
         await asyncio.sleep(2)
         packed = await backup.result()
         assert closed_early.covers(CheckedJob(closed, packed), *backup.job()) != goes_back
-        added = await closed_early.add_late(backup.operator, await backup.reach(), *backup.job(), packed)
-        assert added is (goes_back or None)
-        assert closed_early.covers(CheckedJob(closed, await backup.result()), *backup.job())
+        assert (
+            await closed_early.add_late(backup.operator, await backup.reach(), *backup.job(), packed) is None
+        )
 
     story(test)

@@ -449,6 +449,11 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
                 f"These jobs closed without some of the backup's reports: {some(summary.closed_early)}. "
                 "Those are now late reports, which a job with `from_job` takes over."
             )
+        if summary.beside:
+            print(
+                "These are the backup's copies of jobs that closed, or went on with other code, without some "
+                f"of its scores: {some(summary.beside)}. A job with `from_job` can carry one on."
+            )
         if summary.renamed:
             print(f"These jobs have new ids, since others have their own: {some(list(summary.renamed))}")
         if summary.tokens_off:

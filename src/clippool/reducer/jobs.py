@@ -374,13 +374,9 @@ class Jobs:
             is_untracked = bool(was_untracked and taken.shards)
         check_labels(spec.labels or {}, (old and old.spec.labels) or {})
         if spec.stop and spec.stop.baseline:
-            try:
-                spec = await self._with_baseline(spec, spec.stop.baseline, owner)
-            except Expired:  # or deleted
-                carried = await self._offload(partial(with_baseline_of, spec, old.spec)) if old else None
-                if not carried:
-                    raise
-                spec = carried
+            # Since its `from_job` read that baseline, it may have expired, or lost its id in a restore.
+            carried = await self._offload(partial(with_baseline_of, spec, old.spec)) if old else None
+            spec = carried or await self._with_baseline(spec, spec.stop.baseline, owner)
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, max(self._maps.current.known_format, OLDEST_PEER_FORMAT)))
         check_fits(stored, self._tuning)

@@ -1,15 +1,24 @@
 """Takes what a backup has of an open job. See `topping_up` and `closed_early` in `node.backup`."""
 
+import asyncio
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
+from clippool.dispatch.draw_store import DrawStore
+from clippool.model.changes import Changes
+from clippool.model.draws import AGE
 from clippool.model.errors import Invalid
 from clippool.protocol.messages import Copy, decode_record
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.values import RedoDecision
+from clippool.protocol.timing import CALL_TIMEOUT_S
 from clippool.reducer.process import Reducer
+from clippool.reducer.tasks import resolve, within
 from clippool.storage.encoding import unpack_reports
+
+GIVE_DRAWS_FORMAT = 15
 
 
 class MergeOpen(msgspec.Struct, tag="merge_open"):
@@ -17,6 +26,15 @@ class MergeOpen(msgspec.Struct, tag="merge_open"):
 
     reducer: int
     copy: bytes
+
+
+class GiveDraws(msgspec.Struct, tag="give_draws"):
+    """Answered with whether a quorum has saved the draws of these packed reports."""
+
+    reducer: int
+    key: int
+    nonce: int
+    reports: bytes
 
 
 class AddLate(msgspec.Struct, tag="add_late"):
@@ -46,6 +64,26 @@ async def merge_open(reducer: Reducer, request: MergeOpen) -> list[RedoDecision]
         reducer.replica.on_copy(copy, reducer.ports.clock.now())
         await reducer.driver.durable()
     return job.redos[:]
+
+
+async def give_draws(reducer: Reducer, request: GiveDraws) -> bool:
+    """Only a leader writes draws, so this claims the job for one write. Its own leader then reads it anew."""
+    job = reducer.state.jobs.get(request.key)
+    if not (job and job.entry and job.entry.nonce == request.nonce):
+        return False
+    draws, is_saved = unpack_reports(request.reports).draws, asyncio.get_running_loop().create_future()
+    store = DrawStore(reducer, lambda *_: resolve(is_saved, True), lambda *_: resolve(is_saved))
+    try:
+        loaded = await store.load(job.entry)
+        if draws.array["generation"].max() > loaded.generation:
+            return False
+        jobs, text = np.full(draws.count, loaded.token, np.uint64), np.frombuffer(draws.text, np.uint8)
+        columns = jobs, draws.array, draws.score_matrix.ravel(), text, draws.runners
+        store.write(Changes(1, *columns, jobs[:0], np.zeros(0, AGE), jobs[:0]))
+        return bool(await within(CALL_TIMEOUT_S, is_saved))
+    finally:
+        store.close()
+        reducer.replica.on_loosened(request.key)
 
 
 async def add_late(reducer: Reducer, request: AddLate) -> bool:

@@ -23,6 +23,7 @@ from clippool.model.amendments import Amendment
 from clippool.model.cluster import BackupView
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Conflict
+from clippool.model.note import Note
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.job.amendments import tombstone
@@ -33,7 +34,7 @@ from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.server import changes
 from clippool.server.changes import ExportOpen, ListRecords, Survey
-from clippool.server.open_jobs import AddLate, MergeOpen, add_late, merge_open
+from clippool.server.open_jobs import AddLate, GiveDraws, MergeOpen, add_late, give_draws, merge_open
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (
     PackedJob,
@@ -115,7 +116,10 @@ class Restore(msgspec.Struct, tag="restore"):
 
 
 class Resume(msgspec.Struct, tag="resume"):
-    """Carry on a job under a new id, if a restore interrupted it. Answered with whether one did."""
+    """Carry on a job under a new id, if a restore interrupted it. Answered with whether one did.
+
+    With `first_ids`, the answer may be a list of the id that the job has got in place of `new_id`.
+    """
 
     reducer: int
     old_id: str
@@ -126,6 +130,8 @@ class Resume(msgspec.Struct, tag="resume"):
     kept_out: list[str] = []  # the workers that its team has redone
     held: list[str] = []  # as in `Amendment`
     priority: int | None = None  # if that has changed
+    versions: list[str] = []  # of its task's code, that its team has allowed
+    first_ids: tuple[str, str] | None = None  # its `old_id` and `new_id`, had the restore not renamed it
 
 
 class ShowBackup(msgspec.Struct, tag="show_backup"):
@@ -147,6 +153,7 @@ Request = (
     | ExportBroken
     | Restore
     | MergeOpen
+    | GiveDraws
     | AddLate
     | Resume
     | ShowBackup
@@ -195,6 +202,8 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await changes.export_open(reducer, request)
         if isinstance(request, MergeOpen):
             return await merge_open(reducer, request)
+        if isinstance(request, GiveDraws):
+            return await give_draws(reducer, request)
         if isinstance(request, AddLate):
             return await add_late(reducer, request)
         if isinstance(request, Resume):
@@ -244,21 +253,30 @@ async def _listing(reducer: Reducer, start: int, only: bytes | None) -> Listing:
     return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps, unpaid)
 
 
-async def _resume(reducer: Reducer, request: Resume) -> bool:
+async def _resume(reducer: Reducer, request: Resume) -> bool | list[str]:
     found = await reducer.jobs.find(request.old_id)
     old = await reducer.jobs.decoded(found) if isinstance(found, Closed) else None
     if not (old and old.result and old.result.interrupted):
         return False
-    new = await reducer.jobs.with_key(key_of(request.new_id))
-    if new and reducer.state.amendments.is_deleted(key_of(request.new_id), new):
+    new_id = request.new_id
+    if request.first_ids and (first := await reducer.jobs.with_key(key_of(request.first_ids[0]))):
+        if first.nonce == found.nonce ^ 1:  # the job itself has gone on
+            return False
+        heir = await reducer.jobs.with_key(key_of(request.first_ids[1]))
+        if first.nonce == found.nonce and (not heir or heir.spec.from_job == old.id):  # an outdated copy
+            new_id = request.first_ids[1]
+    new = await reducer.jobs.with_key(key_of(new_id))
+    if new and reducer.state.amendments.is_deleted(key_of(new_id), new):
         return False
     if new and (owner_of(new), new.spec.from_job) != (old.owner, old.id):
-        raise Conflict(f"another job has the id {request.new_id}. Submit one with from_job under a new id")
-    new = new or (await reducer.jobs.submit(request.new_id, _resumed(found.spec, request), old.owner))[1]
+        raise Conflict(f"another job has the id {new_id}. Submit one with from_job under a new id")
+    new = new or (await reducer.jobs.submit(new_id, _resumed(found.spec, request), old.owner))[1]
+    if request.versions:
+        await reducer.jobs.note(key_of(new_id), Note(versions=request.versions))
     if request.held:
         held = Amendment().holding(request.held)
         await amend_all(reducer.ports.store, {place_of(new): partial(Amendment.merged, other=held)})
-    return True
+    return new_id == request.new_id or [new_id]
 
 
 def _resumed(spec: Spec, request: Resume) -> Submission:

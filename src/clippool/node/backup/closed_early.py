@@ -1,4 +1,7 @@
-"""Gives a job that has closed on old disks the reports that only a series has. They become late ones."""
+"""Gives a job that has closed on old disks the reports that only a series has. They become late ones.
+
+A late report cannot hold a leader's draw, so `restoring` keeps those in a copy of the job.
+"""
 
 from collections.abc import Iterator
 from contextlib import suppress
@@ -8,11 +11,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.cluster import Node
+from clippool.model.draws import Draws
 from clippool.model.errors import Unavailable
+from clippool.model.provenance import source_key
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import histories, interrupted
+from clippool.node.backup.open_draws import Held, are_scored_by
 from clippool.node.backup.packs import KEPT, Piece, only
 from clippool.node.backup.reach import Reach
 from clippool.protocol.reports.drawn_cells import as_cells
@@ -31,14 +37,34 @@ from clippool.storage.index import Keys, row_hashes
 
 def covers(result: CheckedJob, entry: Entry, pieces: list[Piece]) -> bool:
     """Whether it has every score, redo, failure and lost draw of these pieces that can still matter."""
+    return _has_reports(result, entry, pieces) and has_draws(result, entry, pieces)
+
+
+def has_draws(result: CheckedJob, entry: Entry, pieces: list[Piece]) -> bool:
+    """Whether it has what the job's leaders wrote, less the scores of the workers that it has redone."""
+    closed = result.closed
+    if not entry.spec.task or closed.is_deleted or not (result.packed.counted or closed.digest == NO_REPORTS):
+        return True
+    held = Held([unpack_reports(result.packed.counted).draws] if result.packed.counted else [])
+    for own in histories.split(entry, pieces):
+        saved, shared = interrupted.redos_in(own), _shared_redos(own, closed)[0]
+        for some in histories.standing_reports(entry, saved, histories.reports_in(entry, own, saved)):
+            names = {one.name for one in some.draws.runners.values()}
+            redone = {one for one in names if closed.outdated.get(source_key(one), 0) > shared}
+            if (held.lacks(some.draws) & ~are_scored_by(some.draws, redone)).any():
+                return False
+    return True
+
+
+def _has_reports(result: CheckedJob, entry: Entry, pieces: list[Piece]) -> bool:
     closed, layout = result.closed, Layout.of(entry.spec)
     if closed.is_deleted or (not result.packed.counted and closed.digest != NO_REPORTS):
         return closed.is_deleted
     counted, late = (unpack_reports(one) if one else Reports() for one in result.packed[1:])
-    has_draws, counted = bool(counted.draws.rows), as_cells(entry.spec, counted, with_uris=True)
+    is_drawn, counted = bool(counted.draws.rows), as_cells(entry.spec, counted, with_uris=True)
     held = np.concatenate([_hashes(counted), _hashes(late)])
     cells = np.concatenate([counted.array["shard"], late.array["shard"]])
-    if has_draws:  # a score's cell then has its rollout's lost draws
+    if is_drawn:  # a score's cell then has its rollout's lost draws
         cells = np.append(cells, cells[cells >= layout.shards] + layout.rollouts)
     are_whole = are_complete(layout, seen_of(layout, counted.array["shard"]))
     for own in histories.split(entry, pieces):
@@ -76,7 +102,7 @@ async def add_late(
     holders, closed = now.holders_of(key := key_of(entry.id)), unpack_closed(job.closed)
     if closed.is_deleted or (not job.counted and closed.digest != NO_REPORTS):  # or its reports have expired
         return None
-    if all(one.replica != KEPT for one in pieces) and covers(CheckedJob(closed, job), entry, pieces):
+    if all(one.replica != KEPT for one in pieces) and _has_reports(CheckedJob(closed, job), entry, pieces):
         return None
     if interrupted.lacks_a_redo(pieces):
         return False
@@ -138,7 +164,7 @@ def _late_in(
     for some in histories.standing_reports(entry, saved, histories.reports_in(entry, pieces, saved)):
         rows = some.array.copy()
         rows["generation"] = np.minimum(rows["generation"], shared)
-        some = replace(some, rows=rows.tobytes())
+        some = replace(some, rows=rows.tobytes(), draws=Draws())
         if redone.generations:
             some = only(some, ~redone.knowing(some.names.get).are_older(rows))
         if some.rows:

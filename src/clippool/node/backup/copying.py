@@ -93,6 +93,9 @@ class Summary(msgspec.Struct, dict=True):
         0  # in a restore: jobs whose shares wait for their owners or an operator to confirm them
     )
 
+    # In a restore: the new ids of the backup's copies of jobs that went on, and could not take its draws.
+    beside: list[str] = []
+
     @cached_property
     def _places(self) -> dict[str, set[JobPlace]]:
         return {}

@@ -45,7 +45,7 @@ async def give_back(operator: Operator, disk: Reducer) -> copying.Summary:
     await _require_quorums(operator)
     await disk.archiver.archive()
     restorer, archive = Restorer(operator, summary := copying.Summary(), None), disk.ports.archive
-    await restorer.add_open(await _open_jobs_of(disk), time.time_ns() // 10**6)
+    await restorer.add_open(await _open_jobs_of(disk), 0)
     start = 0
     while keys := archive.index("results").scan(range(PARTITIONS), start, copying.PAGE_RESULTS)[0].tolist():
         page = await archive.export_jobs(keys, copying.PAGE_BYTES)
@@ -61,11 +61,11 @@ async def _require_quorums(operator: Operator) -> None:
 
 
 async def _open_jobs_of(disk: Reducer) -> dict[Identity, list[Piece]]:
-    jobs = dict[Identity, list[Piece]]()
+    jobs, at_ms = dict[Identity, list[Piece]](), time.time_ns() // 10**6
     for key in list(disk.state.jobs):
         cursor: Cursor | None = Cursor(key)
         while cursor and (change := (await export_open(disk, ExportOpen(0, [cursor])))[0]):
-            blank = Piece(key, change.cursor.nonce or 0, "entry", "", len(change.redos), 0, b"")
+            blank = Piece(key, change.cursor.nonce or 0, "entry", "", len(change.redos), at_ms, b"")
             pieces = jobs.setdefault(blank[:2], [])
             if change.entry:
                 standing = msgspec.msgpack.encode((change.redos, change.note))

@@ -19,7 +19,7 @@ from clippool.model.spec import key_of
 from clippool.node.backup.open_draws import (
     are_scored_by,
     draw_hashes,
-    in_cells,
+    in_slices,
     only_draws,
     with_first_scores,
 )
@@ -60,7 +60,7 @@ def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
         return [pieces]
     parted_after = len(frozenset.intersection(*whole)) - 1
     reports = [(one, unpack_reports(one.value)) for one in pieces if one.kind == "reports"]
-    early = [(one.at_ms, _of_generations(some, 0, parted_after)) for one, some in reports]
+    early = [(one.at_ms, of_generations(some, 0, parted_after)) for one, some in reports]
     for own in whole[1:]:
         later_marks = own - whole[0]
         until_ms = max(one.at_ms for one in pieces if marks.get(one.value) in later_marks)
@@ -76,14 +76,14 @@ def split(entry: Entry, pieces: list[Piece]) -> list[list[Piece]]:
             yield reports[0][0]._replace(redos=0, value=pack_reports(some, with_stamps=True))
         for piece, some in reports:
             if piece.replica in own or not any(piece.replica in other for other in whole):
-                later = _of_generations(some, parted_after + 1)
+                later = of_generations(some, parted_after + 1)
                 yield piece._replace(value=pack_reports(later, with_stamps=True))
         yield from (one for one in pieces if one.kind == "entry" or marks.get(one.value) in own)
 
     return [sorted(pieces_of(own), key=lambda one: one.at_ms) for own in reversed(whole)]
 
 
-def _of_generations(reports: Reports, first: int, last: float = math.inf) -> Reports:
+def of_generations(reports: Reports, first: int, last: float = math.inf) -> Reports:
     of_rows, of_draws = reports.array["generation"], reports.draws.array["generation"]
     reports = only(reports, (of_rows >= first) & (of_rows <= last))
     return only_draws(reports, (of_draws >= first) & (of_draws <= last))
@@ -124,12 +124,12 @@ def reports_in(
 
 
 def standing_reports(entry: Entry, redos: list[RedoDecision], reports: Iterable[Reports]) -> list[Reports]:
-    """In slices, those that a replica keeps after these redos. Draws come as cells."""
+    """In slices, those that a replica keeps after these redos."""
     state, key = State(lambda key: None), key_of(entry.id)
     job = state.merge(Copy(key, entry, redos, Reports(), Note(), 0), 0)
     for some in with_first_scores(reports):
         state.merge(Copy(key, entry, [], some, Note(), 0), 0)
     if job.table.draws.count:
-        return [some for some in in_cells(entry.spec, job.table) if some.rows]
+        return [some for some in in_slices(job.table) if not some.is_empty]
     slices = (slice(at, at + SLICE_CELLS) for at in range(0, job.table.shards, SLICE_CELLS))
     return [some for part in slices if (some := job.table.copy(state.names, part=part)).rows]

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -27,6 +28,7 @@ from clippool.protocol.job.job import JobReplica
 from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.messages import Copy
 from clippool.protocol.reports.draws.sent import as_packed
+from clippool.protocol.reports.duplicates import Outdated
 from clippool.protocol.reports.names import Names
 from clippool.protocol.reports.reruns import FailedShards, have_failed
 from clippool.protocol.reports.singles import (
@@ -101,7 +103,9 @@ def close_all(jobs: Iterable[list[Piece]], at_ms: int) -> Iterator[CheckedJob]:
 def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJob:
     are_unknown = ~job.table.are_complete()
     layout, seen = job.table.layout, job.table.seen_or_drawn()
-    if job.spec.task and job.spec.planned_rollouts and job.table.has_singles:
+    scored = by_rollout(layout, seen)[:1].sum(axis=(0, 2))
+    missing = int((layout.per_shard - scored)[are_unknown].sum())  # each may have run, and spent
+    if job.spec.task and job.spec.most_rollouts and job.table.has_singles:
         # Our scheduler adds a shard's failure to its rollouts' losses, so it gets only one of them.
         _lose_rollouts(job, names, (partial := are_partial(layout, seen))[:, None])
         are_unknown &= ~partial
@@ -117,10 +121,15 @@ def _close(job: JobReplica, entry: Entry, names: Names, at_ms: int) -> CheckedJo
     failed, shown = FailedShards(), closed.job
     failed.merge(closed.failed)
     failed.add(are_unknown.nonzero()[0].tolist())
+    if shown.result and shown.result.unmetered_draws is not UNSET and job.spec.task:
+        begun = np.count_nonzero(reports.draws.whole().array["stage"] == int(Stage.GRANTED))  # it has these
+        unmetered = shown.result.unmetered_draws + max(missing - int(begun), 0)
+        shown = replace(shown, result=replace(shown.result, unmetered_draws=unmetered))
     if shown.result and not job.notes.cancelled:
         shown = replace(shown, result=replace(shown.result, interrupted=True))
     # With the job's nonce it would pass for its result, and close it in a cluster that still runs it.
     closed = replace(closed, body=to_json(shown), nonce=entry.nonce ^ 1, failed=failed.packed)
+    closed = replace(closed, outdated=Outdated.by(job.redos).generations)
     counted = None if reports.is_empty else pack_reports(reports)
     return CheckedJob(closed, PackedJob(pack_closed(closed), counted, None))
 

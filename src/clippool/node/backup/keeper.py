@@ -50,6 +50,8 @@ class Order(msgspec.Struct):
     nodes: list[Node]
     backup: BackupSettings
     series: str  # its name, if known, for when the ledger is down
+    begun: str = ""  # the location of a series that some keeper has seen whole
+    was_gone: bool = False  # the store's folder itself, so somebody has made it anew. A mount point stays
 
 
 class Progress(msgspec.Struct):
@@ -58,6 +60,7 @@ class Progress(msgspec.Struct):
     lacks: list[str] = []
     failure: str | None = None
     sending: int | None = None  # within a round: it is about to call the store, with so many bytes
+    is_gone: bool = False  # with a failure: the store's folder does not exist
 
 
 class Standing(msgspec.Struct):
@@ -88,7 +91,7 @@ class Keeper:
         self._holder: str | None = None  # of the turn
         self._whole_at: float | None = None
         self._problem: str | None = None
-        self._news_at = float("-inf")
+        self._news_at, self._was_gone = float("-inf"), False
 
     def standing(self) -> Standing:
         age_s = None if self._whole_at is None else time.monotonic() - self._whole_at
@@ -161,7 +164,9 @@ class Keeper:
     async def _run_shipper(self) -> str:
         """Returns why it ended."""
         command = [sys.executable, "-P", "-m", "clippool.node.backup.shipper"]
-        order = Order(str(self._config.folder), self._name, self._nodes(), self._settings, self._series)
+        begun = "" if self._whole_at is None else self.standing().view.location
+        facts = self._settings, self._series, begun, self._was_gone
+        order = Order(str(self._config.folder), self._name, self._nodes(), *facts)
         env, (ours, theirs) = os.environ | SHIPPER_ENV, socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=ours)
         with theirs, closing(writer):
@@ -173,11 +178,12 @@ class Keeper:
                 sending_s = 0.0
                 while line := await _read_line(reader, stall_s + sending_s):
                     if (progress := msgspec.json.decode(line, type=Progress)).failure:
+                        self._was_gone |= progress.is_gone
                         return progress.failure
                     sending_s = min((progress.sending or 0) / SLOWEST_BYTES_PER_S, REQUEST_TIMEOUT_S)
                     if progress.sending is not None:
                         continue
-                    store = self._settings.to.rstrip("/")
+                    store, self._was_gone = self._settings.to.rstrip("/"), False
                     if progress.whole_at or (store, progress.series) != (self._store, self._series):
                         self._store, self._whole_at = store, progress.whole_at
                     self._failures, self._series, self._news_at = 0, progress.series, time.monotonic()

@@ -25,9 +25,10 @@ def with_suffix(job_id: str, suffix: str) -> str:
     return job_id + suffix
 
 
-def other_id(job: Entry | Closed) -> str:
-    job_id, closed_ms = (job.id, 0) if isinstance(job, Entry) else (job.summary.id, job.closed_ms)
-    digest = hashlib.sha256(f"{job.accepted_ms}/{job.nonce}/{closed_ms}".encode()).hexdigest()
+def other_id(job: Entry | Closed, earlier: int = 0) -> str:
+    """`earlier` counts the copies that restores made of an open job, before its series had gone on."""
+    job_id, mark = (job.id, -earlier) if isinstance(job, Entry) else (job.summary.id, job.closed_ms)
+    digest = hashlib.sha256(f"{job.accepted_ms}/{job.nonce}/{mark}".encode()).hexdigest()
     return with_suffix(job_id, f"-restored-{digest[:8]}")
 
 

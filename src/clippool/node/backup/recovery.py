@@ -4,6 +4,9 @@ import asyncio
 from array import array
 from collections.abc import Callable, Collection, Container, Iterable
 from contextlib import suppress
+from functools import partial
+from itertools import chain, count
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -14,16 +17,17 @@ from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import backup_ledger, copying, interrupted, namesakes, packs, parts
+from clippool.node.backup.closed_early import export
 from clippool.node.backup.copying import Summary
 from clippool.node.backup.reach import Reach, reach
-from clippool.node.backup.restoring import Restorer
+from clippool.node.backup.restoring import Restorer, is_up_to_date
 from clippool.node.backup.series import CLOSED, LEDGER, MARKS, OPEN, Series, path_of
 from clippool.protocol.job.outcome import iso_time
 from clippool.protocol.job.verdicts import kept_out
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.values import Entry
 from clippool.server.supervised import Listing, ListJobs, Resume
-from clippool.storage.encoding import CheckedJob
+from clippool.storage.encoding import CheckedJob, unpack_closed
 from clippool.storage.index import Keys
 
 
@@ -113,6 +117,20 @@ async def _closed_among(operator: Operator, now: Reach, keys: Iterable[int]) -> 
     return found
 
 
+async def _id_of_its_copy(operator: Operator, now: Reach, entry: Entry, pieces: list[packs.Piece]) -> str:
+    """Of those that restores have interrupted, the first that has all of these pieces, or else the last."""
+    last = entry.id
+    for job_id in chain([entry.id], map(partial(namesakes.other_id, entry), count())):
+        copy = (await export(operator, now.holders_of(key_of(job_id)), key_of(job_id)))[0]
+        if not copy and job_id != entry.id:
+            break
+        if copy and unpack_closed(copy.closed).nonce == entry.nonce ^ 1:
+            if is_up_to_date(copy, entry, pieces):
+                return job_id
+            last = job_id
+    return last
+
+
 async def resume(operator: Operator, series: Series, only: Collection[str] = ()) -> Resumed:
     """Submit a job with `from_job` for each interrupted one, as its owner. Safe to repeat."""
     await asyncio.to_thread(list, series.each(LEDGER))  # no restore has read one that the store withholds
@@ -124,15 +142,12 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
     keys = np.array([key for key, _ in jobs], np.uint64)
     have_ended = np.isin(keys, marks["key"]) & ~np.isin(parts.interruptions_of(keys), marks["mark"])
     now, resumed = await reach(operator.link, await operator.nodes()), Resumed()
-    saved = [
-        (interrupted.entry_in(pieces), ended) for pieces, ended in zip(jobs.values(), have_ended, strict=True)
-    ]
-    other_ids = {(one.id, one.nonce): namesakes.other_id(one) for one, _ in saved if one}
-    renamed = await _closed_among(operator, now, map(key_of, other_ids.values()))
     entries = list[tuple[str, Entry]]()  # each with its id in the cluster
-    for entry, has_ended in saved:
-        if entry and key_of(other_id := other_ids[entry.id, entry.nonce]) in renamed:
-            entries.append((other_id, entry))
+    saved = [(interrupted.entry_in(pieces), pieces) for pieces in jobs.values()]
+    renamed = await _closed_among(operator, now, (key_of(namesakes.other_id(one)) for one, _ in saved if one))
+    for (entry, pieces), has_ended in zip(saved, have_ended, strict=True):
+        if entry and key_of(namesakes.other_id(entry)) in renamed:
+            entries.append((await _id_of_its_copy(operator, now, entry, pieces), entry))
         elif entry and not has_ended:
             entries.append((entry.id, entry))
     entries = [one for one in entries if not only or one[0] in only]
@@ -153,9 +168,12 @@ async def resume(operator: Operator, series: Series, only: Collection[str] = ())
                     )
                 labels = amended.labels_over(old.spec.labels) if amended.labels_ms else None
                 changes = amended.teams, labels, deadline_s, redone, amended.held, amended.priority
-                request = Resume(home[1], old_id, resumed_id(old_id), *changes)
-                if not amended.is_deleted and await operator.link.call(home[0], request, bool):
-                    resumed.jobs[old_id] = request.new_id
+                versions = sorted({one for _, note in standings for one in note.versions})
+                first_ids = None if only or old_id == old.id else (old.id, resumed_id(old.id))
+                request = Resume(home[1], old_id, resumed_id(old_id), *changes, versions, first_ids)
+                kind: Any = bool | list[str]
+                if not amended.is_deleted and (answer := await operator.link.call(home[0], request, kind)):
+                    resumed.jobs[old_id] = request.new_id if answer is True else answer[0]
                 elif only:
                     resumed.refused[old_id] = "no restore has interrupted it, or it was deleted"
             except Unavailable as error:

@@ -6,11 +6,14 @@
 | That job, open | is topped up | is closed with its result |
 | A result of that job | gives it late reports | is mended, or gets another id if the results differ |
 | Another job | is interrupted under another id | gets another id |
+
+If a job cannot take all that the backup has of it, the backup's copy is interrupted under another id too.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from functools import partial
+from itertools import count
 from typing import Literal
 
 import numpy as np
@@ -21,17 +24,17 @@ from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import copying, histories, interrupted, namesakes
-from clippool.node.backup.closed_early import add_late, covers, export
+from clippool.node.backup.closed_early import add_late, covers, export, has_draws
 from clippool.node.backup.copying import Summary
 from clippool.node.backup.packs import KEPT, Identity, Piece
 from clippool.node.backup.reach import Reach, reach
 from clippool.node.backup.topping_up import top_up
 from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.reports.values import Entry
-from clippool.storage.encoding import CheckedJob, unpack_closed
+from clippool.storage.encoding import CheckedJob, PackedJob, unpack_closed
 
 OpenJobs = Mapping[Identity, list[Piece]]
-_Outcome = Literal["topped up", "closed early", "whole", "short", "displaced"]
+_Outcome = Literal["topped up", "closed early", "whole", "short", "displaced", "left alone"]
 
 
 class Restorer:
@@ -106,21 +109,31 @@ class Restorer:
         if not entries:
             return []
         now, summary = await reach(self._operator.link, await self._operator.nodes()), self._summary
-        ids, displaced = defaultdict[_Outcome, list[str]](list), list[Identity]()
+        ids, copies = defaultdict[_Outcome, list[str]](list), list[tuple[CheckedJob, str]]()
+        outcomes = dict[str, _Outcome]()  # by the id of each copy
         for job, entry in sorted(entries.items(), key=lambda one: one[1].id):
-            ids[outcome := await self._add_to_its_own(now, entry, jobs[job])].append(entry.id)
-            displaced += [job] * (outcome == "displaced")
+            while True:
+                outcome = await self._add_to_its_own(now, entry, jobs[job])
+                if outcome in ("displaced", "left alone"):
+                    outcome = outcome if (copy := await self._copy_of(now, entry, jobs[job])) else "short"
+                if outcome not in ("short", "displaced", "left alone"):
+                    break
+                # The job's replicas may have moved or come back since they were surveyed.
+                before, now = now, await reach(self._operator.link, now.nodes)
+                if (now.map.version, now.answers.keys()) == (before.map.version, before.answers.keys()):
+                    break
+            ids[outcome].append(entry.id)
+            if outcome in ("displaced", "left alone") and copy:
+                copies.append(copy)
+                outcomes[copy[1]] = outcome
         summary.topped_up = sorted(summary.topped_up + ids["topped up"])
         summary.closed_early = sorted(summary.closed_early + ids["closed early"])
         if ids["short"]:
             summary.lacks.append(
                 f"reports or redos that these jobs could not take: {', '.join(ids['short'])}"
             )
-        summary.interrupted += await self._add_renamed(
-            (closed, namesakes.other_id(entries[job]))
-            for job in displaced
-            for closed in interrupted.close_all([jobs[job]], 0)
-        )
+        for new_id in await self._add_renamed(copies):
+            (summary.interrupted if outcomes[new_id] == "displaced" else summary.beside).append(new_id)
         summary.interrupted.sort()
         return ids["whole"]
 
@@ -128,15 +141,30 @@ class Restorer:
         operator, key = self._operator, key_of(entry.id)
         taken = [await top_up(operator, now, entry, some) for some in histories.split(entry, pieces)]
         if None not in taken:
-            return "topped up" if all(taken) else "short"
+            return "short" if not all(taken) else "left alone" if "other code" in taken else "topped up"
         result, answered = await export(operator, now.holders_of(key), key)
         if not (result and result.counted) and answered < now.map.placement_of(key).quorum:
             return "short"
-        if not result or (nonce := unpack_closed(result.closed).nonce) not in (entry.nonce, entry.nonce ^ 1):
+        if not result or (closed := unpack_closed(result.closed)).nonce not in (entry.nonce, entry.nonce ^ 1):
             return "displaced"
-        if nonce != entry.nonce or (is_whole := await add_late(operator, now, entry, pieces, result)) is None:
-            return "whole"
-        return "closed early" if is_whole else "short"
+        if closed.nonce != entry.nonce:
+            return "whole" if is_up_to_date(result, entry, pieces) else "displaced"
+        if (is_whole := await add_late(operator, now, entry, pieces, result)) is False:
+            return "short"
+        if not has_draws(CheckedJob(closed, result), entry, pieces):
+            return "left alone"
+        return "closed early" if is_whole else "whole"
+
+    async def _copy_of(self, now: Reach, entry: Entry, pieces: list[Piece]) -> tuple[CheckedJob, str] | None:
+        """With the first of its other ids that no outdated copy has. None unless a quorum says which."""
+        for earlier in count():
+            key = key_of(new_id := namesakes.other_id(entry, earlier))
+            result, answered = await export(self._operator, now.holders_of(key), key)
+            if not result and answered < now.map.placement_of(key).quorum:
+                break
+            if not result or is_up_to_date(result, entry, pieces):
+                return next(interrupted.close_all([pieces], 0)), new_id
+        return None
 
     async def _add_renamed(self, jobs: Iterable[tuple[CheckedJob, str]]) -> list[str]:
         """Returns the new ids. Shares and labels go ahead, so that no team reads a job that was unshared."""
@@ -159,6 +187,14 @@ class Restorer:
             self._summary.without_reports += outcome.without_reports
             self._summary.renamed = dict(sorted((self._summary.renamed | old_ids).items()))
         return list(old_ids)
+
+
+def is_up_to_date(copy: PackedJob, entry: Entry, pieces: list[Piece]) -> bool:
+    """Whether a job that an earlier restore interrupted has all of these pieces."""
+    old, new = unpack_closed(copy.closed), next(interrupted.close_all([pieces], 0)).closed
+    if (old.digest, old.redo_requests, old.failed) == (new.digest, new.redo_requests, new.failed):
+        return True
+    return covers(CheckedJob(old, copy), entry, pieces)
 
 
 def _entries_of(jobs: OpenJobs) -> dict[Identity, Entry]:

@@ -29,11 +29,12 @@ from clippool.node.backup.saving_ledger import LedgerSaver
 from clippool.node.backup.saving_open import OpenSaver
 from clippool.node.backup.scrubbing import Scrubber
 from clippool.node.backup.series import CLOSED, LEDGER, OPEN, ROUNDS, Round, Series, path_of
-from clippool.node.backup.stores import open_store
+from clippool.node.backup.stores import FolderStore, open_store
 from clippool.node.link import Link
 from clippool.protocol.placement.partitions import PARTITIONS
 
 SERIES_KEY = b"backup/series"  # no backup holds it, so a restored cluster starts a series of its own
+BEGUN_KEY = b"backup/begun/"  # and the location of a series whose folder has been made
 LEDGER_TIMEOUT_S = 3
 CALL_TIMEOUT_S = 15
 NAMED_JOBS = 5
@@ -46,6 +47,19 @@ async def _series_name(operator: Operator) -> str:
         name = f"{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-{secrets.token_hex(6)}"
         [stored] = await operator.ledger.commit(Txn({SERIES_KEY: 0}, {SERIES_KEY: name.encode()}))
     return stored.value.decode()
+
+
+async def _begin_once(operator: Operator, store: FolderStore, series: Series, order: Order) -> None:
+    """Only its first writer makes a series' folder. A later one that finds none may lack the mount."""
+    key, has_begun = BEGUN_KEY + series.location.encode(), series.location == order.begun
+    with suppress(Unavailable):  # with no ledger, only the other keepers can say
+        has_begun |= any(await operator.ledger.read([key]))
+    if has_begun and not order.was_gone:
+        store.expect(series.name)
+    series.declare_format()
+    store.expect(series.name)
+    with suppress(Unavailable):
+        await operator.ledger.commit(Txn({key: 0}, {key: b"1"}))
 
 
 class Shipper:
@@ -157,7 +171,11 @@ async def _run(order: Order) -> None:
             name = await _series_name(operator)
         if not name:
             raise Unavailable("the ledger has no quorum")
-        (series := Series(store, name, lambda size: _tell(Progress(sending=size)))).declare_format()
+        series = Series(store, name, lambda size: _tell(Progress(sending=size)))
+        if isinstance(store, FolderStore):
+            await _begin_once(operator, store, series, order)
+        else:
+            series.declare_format()
         shipper = Shipper(operator, series, order)
         while True:
             next_at = time.monotonic() + order.backup.every_s
@@ -167,7 +185,8 @@ async def _run(order: Order) -> None:
 
 
 if __name__ == "__main__":
+    order = msgspec.json.decode(sys.stdin.readline(), type=Order)
     try:
-        uvloop.run(_run(msgspec.json.decode(sys.stdin.readline(), type=Order)))
+        uvloop.run(_run(order))
     except ClippoolError as error:
-        _tell(Progress(failure=str(error)))
+        _tell(Progress(failure=str(error), is_gone=not Path(order.backup.to).exists()))

@@ -70,10 +70,20 @@ class FolderStore:
 
     def __init__(self, folder: Path) -> None:
         self._root, self.location = folder, str(folder)
+        self._series = ""
+
+    def expect(self, series: str) -> None:
+        """Fail from now on while it lacks this folder, since a mount that has gone leaves an empty one."""
+        self._series = series
+
+    def _check_mounted(self) -> None:
+        self._root.stat()
+        if not (own := self._root / self._series).is_dir():
+            raise OSError(f"it lacks this cluster's series. Mount it, or if that is lost, make {own}")
 
     def put(self, name: str, data: bytes) -> None:
         with _failures(self.location):
-            self._root.stat()
+            self._check_mounted()
             if not (path := self._root / name).parent.is_dir():
                 make_folder(path.parent)
             try:
@@ -101,7 +111,7 @@ class FolderStore:
     def sizes(self, folder: str = "") -> dict[str, int]:
         found = {}
         with _failures(self.location):
-            self._root.stat()
+            self._check_mounted()
             for entry in list(os.scandir(self._root / folder)) if (self._root / folder).exists() else ():
                 name = f"{folder}/{entry.name}".lstrip("/")
                 with suppress(FileNotFoundError):

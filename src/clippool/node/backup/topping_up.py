@@ -1,40 +1,56 @@
 """Gives a job that is open in the cluster what a series has of it, as after `accept-loss` on an old disk.
 
-The series' pieces are a replica's copies, and are merged as those are.
+The series' pieces are a replica's copies, and are merged as those are. Draws go back as draws.
 """
 
 import asyncio
 import time
-from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
+from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.cluster import Node
+from clippool.model.draws import Draws
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note, RedoRequest
 from clippool.model.rollouts import Layout
 from clippool.model.spec import key_of
 from clippool.node.admin.operations import Operator
 from clippool.node.backup import histories, interrupted
-from clippool.node.backup.packs import Piece, Standing, only
+from clippool.node.backup.open_draws import Held, are_scored, versions_in
+from clippool.node.backup.packs import Piece, Standing
 from clippool.node.backup.reach import Reach
 from clippool.protocol.job.verdicts import OWN_REDO, kept_out
 from clippool.protocol.messages import Copy, encode
+from clippool.protocol.reports.draws.voiding import after_redos
 from clippool.protocol.reports.generations import generation_of
+from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import as_forgotten
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
-from clippool.server.open_jobs import MergeOpen, shared_steps
-from clippool.storage.encoding import unpack_reports
+from clippool.server.open_jobs import GIVE_DRAWS_FORMAT, GiveDraws, MergeOpen, shared_steps
+from clippool.storage.encoding import pack_reports, unpack_reports
 
 REDO_TIMEOUT_S, POLL_S = 60, 0.1
+MAX_GIVES = 12  # of one slice. A busy leader takes its job back, but waits twice as long each time
+
+Holders = list[tuple[Node, int]]
 
 
-async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]) -> bool | None:
+class _Forgotten(NamedTuple):
+    """What a job with a task lacks of a series."""
+
+    draws: list[Draws]
+    shards: list[int]  # which may have run more than the job knows
+    has_other_code: bool  # than it has gone on with, so that it cannot take the draws
+
+
+async def top_up(
+    operator: Operator, now: Reach, entry: Entry, pieces: list[Piece]
+) -> bool | Literal["other code"] | None:
     """Whether a quorum now has all of it. None if the cluster has no such open job, or if that closes."""
     placement, holders = now.map.placement_of(key := key_of(entry.id)), now.holders_of(key)
     have_had, lack_it = list[tuple[Node, int]](), list[tuple[Node, int]]()
@@ -55,6 +71,10 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
                 found.append(redos)
         return found
 
+    async def gives_up() -> Literal[False] | None:
+        await merge(Copy(key, entry, [], Reports(), Note(), 0))
+        return None if any(one in lack_it for one in have_had) else False
+
     if not (own := await merge(Copy(key, entry, [], Reports(), Note(), 0))):
         return None if len(lack_it) >= placement.quorum else False
     have_had += holders
@@ -62,103 +82,102 @@ async def top_up(operator: Operator, now: Reach, entry: Entry, pieces: list[Piec
     if interrupted.lacks_a_redo(pieces):
         return False
     steps, standings = shared_steps(saved, latest), interrupted.standings_in(pieces)
-    sent = list(histories.reports_in(entry, pieces, [*saved, *latest[steps:]], len(saved)))
+    sent = histories.reports_in(entry, pieces, [*saved, *latest[steps:]], len(saved))
     reports = histories.standing_reports(entry, saved, sent)
     asked = [one for _, note in standings for one in note.redos]
     if steps in (len(saved), len(latest)):
         steps = len(saved)
     else:  # the cluster has decided other redos, under which later generations mean something else
-        generation = generation_of(saved[:steps])
-        reports = [only(some, some.array["generation"] <= generation) for some in reports]
+        reports = [histories.of_generations(some, 0, generation_of(saved[:steps])) for some in reports]
         # The service's own requests are named for their generations, and it asks again for what it needs.
         asked = [one for one in asked if not one.request.startswith(OWN_REDO)]
         # A redo of shards is not asked for again, since they may have good reports by now.
         if workers := sorted(set(kept_out(saved[steps:])).difference(kept_out(latest[steps:]))):
             asked.append(RedoRequest(f"restored {histories.mark_of(saved)}", workers=workers))
-    redos = max(saved[:steps], latest, key=len)
-    if any(some.draws.rows for some in sent):
-        reports = await _less_held(operator, holders, placement.quorum, entry, redos, reports)
-    if entry.spec.task and (new := await _new_scores(operator, holders, entry, redos, reports)):
-        # They are of the draws that ended first, and the record of the others' starts is lost.
-        rows = ((one.at_ms, unpack_reports(one.value)) for one in pieces if one.kind == "reports")
-        last_ms = max(at_ms for at_ms, some in rows if _has_any(entry, some, new))
-        forgotten = as_forgotten(entry.spec, interrupted.may_have_run(entry, pieces, last_ms))
-        await merge(Copy(key, entry, [], Reports(), Note(failed=forgotten), 0))
+    redos, forgotten = max(saved[:steps], latest, key=len), _Forgotten([], [], False)
+    if entry.spec.task and reports:
+        exports = [one for home in holders if (one := await _exported(operator, *home, entry))]
+        if len(exports) < placement.quorum:  # silence is no sign that it has forgotten anything
+            return await gives_up()
+        forgotten = _forgotten(entry, pieces, redos, reports, [one for some in exports for one in some])
+    if forgotten.shards:
+        await merge(
+            Copy(key, entry, [], Reports(), Note(failed=as_forgotten(entry.spec, forgotten.shards)), 0)
+        )
+    given = [] if forgotten.has_other_code else forgotten.draws
+    reports = [replace(some, draws=Draws()) for some in reports if some.rows]
+    reports += [Reports(metrics=one.metrics, draws=one) for one in given]
     for copy in _copies(entry, standings, reports, saved[:steps], asked):
+        if copy.reports.draws.rows:
+            if now.map.known_format < GIVE_DRAWS_FORMAT or not await _give(operator, holders, entry, copy):
+                return await gives_up()
+            continue
         give_up_at = time.monotonic() + REDO_TIMEOUT_S
         while (own := await merge(copy)) and _awaits_a_redo(copy, max(own, key=len)):
             if time.monotonic() > give_up_at:
                 return False
             await asyncio.sleep(POLL_S)
-    is_whole = sum(shared_steps(saved, one) == len(saved) for one in own) >= placement.quorum
-    has_closed = any(one in lack_it for one in have_had)
-    return None if not is_whole and has_closed else is_whole
+    if sum(shared_steps(saved, one) == len(saved) for one in own) >= placement.quorum:
+        return "other code" if forgotten.has_other_code else True
+    return await gives_up()
 
 
-def _scores_in(entry: Entry, some: Reports) -> set[tuple[int, bytes]]:
-    return set(_contents(only(some, some.array["shard"] < Layout.of(entry.spec).losses_from)))
+async def _give(operator: Operator, holders: Holders, entry: Entry, copy: Copy) -> bool:
+    packed = pack_reports(copy.reports)
+    for node, index in (holders * MAX_GIVES)[:MAX_GIVES]:
+        with suppress(Unavailable):
+            if await operator.link.call(node, GiveDraws(index, copy.key, entry.nonce, packed), bool):
+                return True
+    return False
 
 
-def _has_any(entry: Entry, saved: Reports, scores: set[tuple[int, bytes]]) -> bool:
-    drawn = (saved.draws.array["rollout"] + entry.spec.shards).tolist()
-    return not (
-        scores.isdisjoint(_scores_in(entry, saved)) and {cell for cell, _ in scores}.isdisjoint(drawn)
+def _forgotten(
+    entry: Entry, pieces: list[Piece], redos: list[RedoDecision], saved: list[Reports], own: list[Change]
+) -> _Forgotten:
+    """`own` is all that a quorum has of the job."""
+    layout, has = Layout.of(entry.spec), [some for change in own for some in change.reports]
+    held = Held(after_redos(some.draws, redos, layout.per_shard) for some in has)
+    saved = histories.standing_reports(entry, redos, saved)
+    draws = [one for some in saved if (one := held.to_give(some.draws)).rows]
+    cells = {one for some in saved for one in _scores_in(layout, some)}
+    cells.difference_update(*(_scores_in(layout, some) for some in has if cells))
+    new = [one.array["rollout"][are_scored(one) & held.lacks(one)] for one in draws]
+    rollouts = np.concatenate([np.zeros(0, np.uint32), *new])
+    if not (cells or len(rollouts)):
+        return _Forgotten(draws, [], False)
+
+    def has_any(some: Reports) -> bool:
+        lacked = some.draws.array["rollout"][are_scored(some.draws) & held.lacks(some.draws)]
+        return bool(np.isin(lacked, rollouts).any()) or not cells.isdisjoint(_scores_in(layout, some))
+
+    # They are of the draws that ended first, and the record of the others' starts is lost.
+    rows = (one for one in reversed(pieces) if one.kind == "reports")
+    last_ms = next(one.at_ms for one in rows if has_any(unpack_reports(one.value)))
+    notes = [note for _, note in interrupted.standings_in(pieces)] + [change.note for change in own]
+    versions, allowed = versions_in(draws), {one for note in notes for one in note.versions}
+    has_other_code = bool(held.versions and versions - held.versions)
+    has_other_code &= len((versions | held.versions) - allowed) > 1
+    rerun = new if has_other_code else [one.array["rollout"][held.outrank(one)] for one in draws]
+    shards = {at for some in rerun for at in distinct(some // layout.per_shard).tolist()}
+    return _Forgotten(
+        draws, sorted(shards.union(interrupted.may_have_run(entry, pieces, last_ms))), has_other_code
     )
 
 
-async def _exported(operator: Operator, node: Node, index: int, entry: Entry) -> AsyncIterator[Reports]:
-    """What that replica has of the job, until it fails to answer."""
-    cursor: Cursor | None = Cursor(key_of(entry.id))
+def _scores_in(layout: Layout, some: Reports) -> set[tuple[int, bytes]]:
+    rows = some.array[some.array["shard"] < layout.losses_from]
+    return {(int(row["shard"]), row["values"].tobytes()) for row in rows}
+
+
+async def _exported(operator: Operator, node: Node, index: int, entry: Entry) -> list[Change] | None:
+    """All that this replica has of the job, or None if it does not give all."""
+    changes, cursor = list[Change](), Cursor(key_of(entry.id))
     with suppress(Unavailable):
-        while cursor:
-            [change] = await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None])
-            for some in change.reports if change else ():
-                yield some
-            cursor = change.cursor if change and change.cursor.start else None
-
-
-def _contents(some: Reports) -> list[tuple[int, bytes]]:
-    return [(int(row["shard"]), row["values"].tobytes()) for row in some.array]
-
-
-async def _less_held(
-    operator: Operator,
-    holders: list[tuple[Node, int]],
-    quorum: int,
-    entry: Entry,
-    redos: list[RedoDecision],
-    reports: list[Reports],
-) -> list[Reports]:
-    """Less the cells that a quorum has as draws. A second list of lost draws would be added to those."""
-    layout, held, listed = Layout.of(entry.spec), Counter[tuple[int, bytes]](), set[int]()
-    for node, index in holders:
-        exported = [some async for some in _exported(operator, node, index, entry)]
-        for some in histories.standing_reports(entry, redos, exported):
-            held.update(_contents(some))
-            cells = some.array["shard"][some.array["shard"] >= layout.shards]
-            listed.update((layout.losses_from + (cells - layout.shards) % layout.rollouts).tolist())
-    kept = (
-        only(some, np.array([held[one] < quorum and one[0] not in listed for one in _contents(some)], bool))
-        for some in reports
-    )
-    return [some for some in kept if some.rows]
-
-
-async def _new_scores(
-    operator: Operator,
-    holders: list[tuple[Node, int]],
-    entry: Entry,
-    redos: list[RedoDecision],
-    reports: list[Reports],
-) -> set[tuple[int, bytes]]:
-    """Those of these scores that outlast the job's redos, and are on none of its replicas."""
-    scores_in = partial(_scores_in, entry)
-    new = set[tuple[int, bytes]]().union(*map(scores_in, histories.standing_reports(entry, redos, reports)))
-    for node, index in holders:
-        if new:
-            async for some in _exported(operator, node, index, entry):
-                new -= scores_in(some)
-    return new
+        while change := (await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None]))[0]:
+            changes.append(change)
+            if not (cursor := change.cursor).start:
+                return changes
+    return None
 
 
 def _awaits_a_redo(copy: Copy, decided: list[RedoDecision]) -> bool:

@@ -1,15 +1,17 @@
-"""Open bugs of the jobs that a restore interrupts, and that `cluster resume` carries on."""
+"""The jobs that a restore interrupts, and that `cluster resume` carries on."""
 
+import asyncio
 import shutil
 
 import pytest
 
-from clippool.node.backup import interrupted
+from clippool.model.note import Note
+from clippool.model.spec import key_of
+from clippool.node.backup import copying, interrupted, recovery
 from clippool.protocol.reports.reruns import have_failed
 from tests.backup.site import PLAN, Site, report
-from tests.backup.test_open_draws import Backup, story  # noqa: F401
+from tests.backup.test_open_draws import Backup, copy_disks, go_back, story  # noqa: F401
 from tests.backup.test_spent import spend
-from tests.known_issues.test_bounds import known
 from tests.protocol.written import GRANTED, Row
 from tests.reducer.staging import run
 from tests.reducer.test_held_draws import Leader, no_other_leader, scores  # noqa: F401
@@ -43,7 +45,6 @@ def client(tmp_path_factory):
 
 
 @pytest.mark.integration
-@known("an interrupted job does not keep its redone workers in `Closed.outdated`")
 def test_a_redone_workers_old_report_gives_way_to_its_rerun_in_a_resumed_job(client):
     report(client, "redone-resumed", range(3), worker="good")
     (job := client.job("redone-resumed")).result(timeout=60)
@@ -51,14 +52,19 @@ def test_a_redone_workers_old_report_gives_way_to_its_rerun_in_a_resumed_job(cli
 
 
 @pytest.mark.integration
-@known("a resumed job looks its baseline up by an id that the restore has left to another job")
 def test_a_resumed_job_keeps_its_own_baseline(client):
     report(client, "compared-resumed", range(200), 0.5, lost=[])
     assert client.job("compared-resumed").result(timeout=60).stop.outcome == "worse"
 
 
+@pytest.mark.integration
+def test_so_does_a_job_that_its_team_carries_on(client):
+    job = client.submit("carried", from_job="compared")
+    report(client, "carried", range(200), 0.5, lost=[])
+    assert job.result(timeout=60).stop.outcome == "worse"
+
+
 @pytest.mark.slow
-@known("with no plan of rollouts, an unfinished shard is marked as failed, and not its missing rollouts")
 def test_an_interrupted_jobs_saved_scores_stay_first_draws_under_max_rollouts(tmp_path, monkeypatch):
     async def test(world):
         sizes = {"rollouts_per_shard": None, "max_rollouts_per_shard": 4}
@@ -72,7 +78,6 @@ def test_an_interrupted_jobs_saved_scores_stay_first_draws_under_max_rollouts(tm
 
 
 @pytest.mark.slow
-@known("a backup leaves out a rollout whose only draw is open")
 def test_an_interrupted_job_counts_its_running_draws_as_unmetered(story):  # noqa: F811
     async def test(world, leader, backup):
         await leader.write([*scores(range(4)), *scores(range(4, 8), stage=GRANTED)])
@@ -85,7 +90,6 @@ def test_an_interrupted_job_counts_its_running_draws_as_unmetered(story):  # noq
 
 
 @pytest.mark.integration
-@known("a restore takes a job that an earlier restore interrupted to lack nothing")
 def test_a_second_restore_brings_the_reports_that_were_saved_since_the_first(tmp_path):
     (store := tmp_path / "store").mkdir()
     with Site(tmp_path / "cluster", store) as site:
@@ -102,6 +106,27 @@ def test_a_second_restore_brings_the_reports_that_were_saved_since_the_first(tmp
         site.lose_every_disk()
         site.verb("restore", earlier)
         site.verb("restore", series)
-        resumed = site.verb("resume", series)["jobs"].values()
+        assert len(site.verb("restore", series)["renamed"]) == 1
+        for _ in range(2):
+            assert list(site.verb("resume", series)["jobs"].values()) == ["job-resumed"]
         with site.client() as client:
-            assert [0, 1] in [list(client.job(one).status().progress.counted) for one in resumed]
+            assert list(client.job("job-resumed").status().progress.counted) == [0, 1]
+
+
+@pytest.mark.slow
+def test_a_resumed_job_allows_the_versions_that_its_team_had_allowed(tmp_path, monkeypatch):
+    async def test(world):
+        disks, backup = copy_disks(world), Backup(world, tmp_path, monkeypatch)
+        await Leader(world).submit(shards=1)
+        await world.call(lambda reducer: reducer.jobs.note(key_of("job"), Note(versions=["v2"])))
+        await backup.save()
+        await go_back(world, disks)
+        now_ms = world.processes["n0/0"].reducer.ports.clock.wall_ns() // 10**6
+        await copying.load(
+            backup.operator, interrupted.close_all([backup.job()[1]], now_ms), [], copying.Summary()
+        )
+        backup.operator.nodes = lambda: asyncio.sleep(0, world.membership.nodes)
+        assert (await recovery.resume(backup.operator, backup.series)).jobs == {"job": "job-resumed"}
+        assert {"v2"} in [one.notes.versions for one in Leader(world, "job-resumed").holders().values()]
+
+    run(test)
