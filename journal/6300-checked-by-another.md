@@ -57,5 +57,6 @@ The worst bias is one of about two standard errors: on two workers and 1,000 sin
 In 60 random sweeps on the real scheduler, in virtual time, no worker had over 0.6 of a job, and no sound one was convicted. The intervals held in 134 of the 135 jobs that counted a broken worker.
 Sound fleets made 2.4 loads for each checkpoint, in sweeps of two or six (`python -m benchmarks.scheduler_halves 0 60`).
 
+A real sweep of 30 checkpoints on six workers made 60 loads, and took 1.32 times an ideal that loads each once, on four busy cores. With vetting it made 45, and took 1.20.
 Two workers whose slots or speeds differ by up to three or five times now run a job at twice the pace of the lesser.
 A worker that fails only some passes can close a job or two before it is convicted, where vetting held them. Their intervals hold.

@@ -96,6 +96,14 @@ def test_a_new_leader_knows_who_has_supplied_what(form, seconds):
     assert all(largest_share(job) <= 0.52 for job in sweep(world, 2))
 
 
+def test_under_a_low_max_running_the_halves_are_run_in_turn():
+    """A pair would share the limit, and the sweep would take twice as long."""
+    world = fleet_with(4)
+    world.load_s, began = lambda *_: 1, world.now
+    jobs = sweep(world, 8, shards=20, max_running=2)
+    assert max(job.over_at for job in jobs) - began < 1.5 * 8 * 40 / 2 / 4 and len(world.loads) <= 18
+
+
 def test_each_set_of_needs_is_split():
     """The one that loads first could run all of the small group, and still be under half of the job."""
     world = fleet_with(1)

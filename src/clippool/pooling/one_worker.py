@@ -22,7 +22,7 @@ from clippool.pooling.sampling_error import Reading
 
 SMALL, LARGE = 0.1, 1 / 3  # shares, between which the two forms are blended
 FOR_BIAS = 1.7
-UNCLEAR, CLEAR, SHOWN = 1.0, 2.5, 3.0  # deviations of a gap. Past the last, the room is listed as a doubt
+UNCLEAR, CLEAR, SHOWN = 1.0, 2.5, 4.0  # deviations of a gap. Past the last, the room is listed as a doubt
 MAX_ODDS = ALONE / (1 - ALONE) + 1e-6
 KEPT_WORKERS = 8  # whose rollouts in shared shards a comparison knows
 

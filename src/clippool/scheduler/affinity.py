@@ -57,6 +57,7 @@ class _View:
         self._withheld = np.maximum(waiting.take(job) - most, 0)
         most = totals(plan.claim, np.minimum(jobs.busy + waiting, jobs.max_running).take(own), size)
         self.wanted = most  # slots
+        self.most_running = totals(plan.claim, jobs.max_running.take(own) * (waiting.take(own) > 0), size)
         self.left = self.waiting + totals(plan.claim, jobs.busy.take(own), size)
 
     def has_work_for(self, worker: int) -> Array:
@@ -204,7 +205,10 @@ class _Plan:
         own = own.compress(view.priority.take(own) == view.priority.take(own).max())
         unserved = own.compress((self._servers < view.copies).take(own))
         if is_free or not len(unserved):
-            unserved = own.compress((self._servers < view.servers).take(own))
+            lacking = own.compress((self._servers < view.servers).take(own))
+            # Where one server fills `max_running`, a second is of more use once the first has its half.
+            helped = lacking.compress((self._slots < view.most_running).take(lacking))
+            unserved = helped if len(helped) else lacking
         if not len(unserved):
             return int(own[(view.left.take(own) / self._slots.take(own)).argmax()])
         oldest = unserved[view.accepted_ms.take(unserved).argmin()]

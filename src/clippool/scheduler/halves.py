@@ -154,6 +154,12 @@ def barred(state: State) -> tuple[Array, Array]:
     return job.take(at), own.take(places)
 
 
+def awaits_another(state: State, job: int) -> bool:
+    """Whether some of its rollouts are yet to be dealt to another worker than its busiest."""
+    lots, own = state.lots, state.lots.rows_of(np.array([job]))
+    return bool(((lots.barred[own] > 0) & (lots.supplied[own] < lots.rollouts[own])).any())
+
+
 def are_kept_back(state: State, rows: Array) -> Array:
     """Whether each draw is kept from some worker."""
     draws, workers = state.draws, state.workers

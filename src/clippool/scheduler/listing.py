@@ -58,6 +58,6 @@ def waiting_for(state: State, job: int, now: float) -> str | None:
         return awaited
     if jobs.is_out[job]:
         return "a rollout that succeeds: the latest ones have all failed, so it runs only trials"
-    if job in halves.barred(state)[0] and not census.have_started(state)[state.draws.job == job].any():
+    if halves.awaits_another(state, job) and not census.have_started(state)[state.draws.job == job].any():
         return "a second worker, since one has run half of it and another must check that"
     return limits.awaited(state, job, now) or backups.awaited(state, job, now)
