@@ -140,7 +140,7 @@ def test_a_far_harder_and_slower_group_makes_no_worker_look_wrong_and_biases_not
         assert watched(world) <= {"new", "good", "suspect"} and not world.convictions
         results += map(result_of, jobs)
     assert not any(one.unvouched_workers for one in results)
-    assert sum(bool(one.doubts) for one in results) <= (cpus == 2)  # two workers now and then differ by chance
+    assert sum(bool(one.doubts) for one in results) <= (cpus == 2)  # two may differ by chance
     errors = np.array([one.estimate - truth for one in results])
     assert abs(errors.mean()) < 3 * errors.std() / len(errors) ** 0.5
     assert all(one.interval[0] < truth < one.interval[1] for one in results)

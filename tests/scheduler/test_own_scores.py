@@ -9,6 +9,7 @@ from tests.scheduler.agents import FORMS
 from tests.scheduler.fleet import Run
 from tests.scheduler.scripts import Script, result_of
 from tests.scheduler.test_first_draws import fleet
+from tests.scheduler.test_halves import supplied
 
 pytestmark = pytest.mark.slow
 
@@ -40,7 +41,7 @@ def test_a_quick_liar_that_wins_every_race_is_convicted(speed, seed):
 
 
 @pytest.mark.parametrize("shards", [10, 30])
-def test_in_a_job_too_small_for_that_it_is_named(shards):
+def test_in_a_job_too_small_for_that_it_is_named_or_held_to_half(shards):
     def draw(worker, shard, index, _):
         passes = Random(f"{shard} {index}").random() < 0.5
         return (float(passes), 0.75 / 20) if worker else (0.0, 0.2 / 20)
@@ -49,7 +50,8 @@ def test_in_a_job_too_small_for_that_it_is_named(shards):
     job = world.submit(shards, 20, redundancy="replicate:2")
     world.finish()
     result = result_of(job)
-    assert "w0" in {*result.suspect_workers, *job.convicted} and result.interval[0] < 0.5 < result.interval[1]
+    assert "w0" in {*result.suspect_workers, *job.convicted} or 2 * supplied(job)["w0"] <= job.size
+    assert result.interval[0] < 0.5 < result.interval[1]
 
 
 def test_one_that_wins_a_stream_of_small_jobs_is_convicted():

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.passes import sum_by
+from clippool.pooling.passes import parts_of, sum_by
 from clippool.pooling.reports import ALONE, TINY, Z_975, Floats, Ints, Mask, count, numbered, total
 from clippool.pooling.sampling_error import Reading
 
@@ -66,6 +66,7 @@ class Moves(NamedTuple):
         usual, start = whole[:, self.figure], found[:, self.figure]
         bias, odds = np.array([self.bias, -self.bias]), self.odds
         gap, room = Z_975 * bias / (usual * np.sqrt(odds) + TINY), np.maximum(bias, 0.0)
+        room *= _between(start / (usual + TINY), 1.0, gap, CLEAR, SHOWN)  # the rest may be its tasks' doing
         past_half = start * np.sqrt(np.maximum((1 + odds) / 2, 1.0))
         reach = bias + _between(past_half, usual * np.sqrt(1 + odds), gap, UNCLEAR, CLEAR)
         soft = np.minimum(np.sqrt(start * start + FOR_BIAS * FOR_BIAS * room * room), start + room)
@@ -185,6 +186,18 @@ def _parts_of(fit: Fit) -> Parts:
     if not shared:
         return whole
     of_rollout, report, runner, sizes = shared.shared.crews.parts
+    rollouts, lost = shared.rollouts, shared.rollouts.draws.in_slots
+    # A preempted worker finished only its quick draws. The correction for age stands for the rest, and is its
+    # own. Among few workers it is not, since it may all come from the one that ran the stand-ins.
+    if rollouts.runners.count > KEPT_WORKERS and count(
+        is_own := lost.is_censored & (rollouts.runners.of_lost >= 0)
+    ):
+        slots, firsts = np.unique(lost.owner[is_own], return_index=True)
+        dealt = rollouts.runners.of_slot.copy()
+        dealt[slots] = rollouts.runners.of_lost[is_own][firsts]
+        is_cut = shared.ran_by(shared.cut_runners)
+        dealt = np.where(is_cut, shared.shared.runner, dealt[rollouts.slots.shared])
+        of_rollout, report, runner, sizes = parts_of(shared.shared.report, dealt)
     is_kept = ~shared.cut_runners.take(runner)
     sums = sum_by(of_rollout, shared.shared.score, len(report)) * is_kept
     ran, in_all = (np.bincount(report, own).take(report) for own in (sizes * is_kept, sums))
