@@ -86,3 +86,13 @@ def test_a_goal_keeps_who_ran_its_baseline():
     side = pooled((case := Case(3, 50, 4)).spec, case.run(np.random.default_rng(0)))[1]
     goal = Goal(baseline="old", margin=0.1, baseline_scores=packed(side))
     assert all(map(np.array_equal, unpacked(replace(case, goal=goal).spec).parts, side.parts))
+
+
+def test_among_many_workers_the_interval_for_these_tasks_is_hardly_wider():
+    def width(seed, version):
+        case = Case(60, 30, 4)
+        return np.ptp(
+            pooled(case.spec, case.run(np.random.default_rng(seed)), version)[0].interval_these_tasks
+        )
+
+    assert np.median([width(seed, ESTIMATOR_VERSION) / width(seed, 14) for seed in range(21)]) < 1.1

@@ -75,7 +75,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     narrowed.has_fixed_tasks = is_narrower
     if own < math.inf:
         narrowed.margins = math.sqrt(own), math.sqrt(own)
-    narrowed.allow_for_one_worker(narrowed.margins if is_narrower else None)
+    narrowed.allow_for_one_worker(narrowed.margins)
     if not is_narrower:  # all of the scatter may be the rollouts'
         narrowed.allow_for_skew()
     if is_narrower and interval.extremes:
