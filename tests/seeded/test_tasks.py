@@ -27,7 +27,7 @@ SHOWN_BY = {
     "counts_the_quicker_copy": histories.FirstDrawEndsAfterItsCopy,
     "ages_a_draw_until_it_is_given_up": histories.WorkerReturnsAfterItWasGivenUp,
     "says_over_too_early": histories.TwoLeadersAlternate,
-    "gives_a_new_leaders_workers_no_lease": histories.GrantArrivesAfterItsDenial,
+    "gives_a_new_leaders_workers_no_lease": histories.WorkerIsLateToANewLeader,
     "believes_the_ages_of_any_write": histories.OldWriteArrivesAfterACopyOfNewerScores,
     "never_gives_up_on_a_dead_worker": histories.ZoneTakesTheLeaderAndWorkers,
     "counts_a_trial": histories.WorkerReturnsAfterItWasGivenUp,

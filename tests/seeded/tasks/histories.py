@@ -51,6 +51,16 @@ class GrantArrivesAfterItsDenial(History):
         assert not losses(rows)
 
 
+class WorkerIsLateToANewLeader(History):
+    async def unfold(self):
+        await self.begin(2, 3, gate=2)
+        self.lead("n1")
+        await self._faults.worker_stalls(self.workers[0], 1.5)
+
+    def expect(self, rows):
+        assert not losses(rows)
+
+
 class LeaderHoldsAnOldHello(History):
     """A leader greets the workers and is cut off. They go back to the first one, and get more grants."""
 

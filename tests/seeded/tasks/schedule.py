@@ -48,6 +48,7 @@ class TaskSchedule(Schedule):
             world.trace("CALM")
             self._fleet.mishaps, world.believed_leaders = 0, {}
             await self._recover()
+            self._teams.is_calm = True
             await self._finish_jobs()
             await self._read_everything()
         for story in self._oracle.stories.values():
@@ -74,7 +75,9 @@ class TaskSchedule(Schedule):
             for story in self._unfinished():
                 view = await self._teams.read(story)
                 require(self._world.now < give_up_at, "stuck", story, getattr(view, "progress", ""))
-                if not (isinstance(view, Closed) or self._teams.are_busy) and _is_hopeless(story, view):
+                # A team that is busy for so long repeats a submit, which waits for this job's room.
+                may_change = self._teams.are_busy and self._world.now < give_up_at - FINISH_S / 2
+                if not (isinstance(view, Closed) or may_change) and _is_hopeless(story, view):
                     story.is_said_to_be_over = "close" not in story.asked
                     await self._teams.cancel(story)
             if self._world.now > give_up_at and not self._unfinished():

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from itertools import count
 
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Conflict, Deleted, Expired, Invalid, NotFound, Unavailable
@@ -15,6 +16,7 @@ from clippool.server.explaining import counted_reports
 from tests.seeded.story import require
 from tests.seeded.tasks.truth import Reading
 from tests.seeded.teams import ANY_WIDTH, METRICS
+from tests.seeded.world import CLIENT_TIMEOUT_S
 
 LONG_S = 1000
 RETRY_S = 0.2
@@ -26,6 +28,7 @@ class Teams:
     def __init__(self, world, oracle, fleet, goals):
         self._world, self._oracle, self._fleet, self._random = world, oracle, fleet, world.random
         self._tasks, self._goals_share = [], 0.8 if goals else 0.1
+        self.is_calm = False  # the faults are over
 
     def spawn(self, work):
         self._tasks.append(self._world.spawn(work))
@@ -87,7 +90,11 @@ class Teams:
 
     async def _ask(self, story, work, allowed=(), name=None):
         """Until it is answered, or the job is forfeit."""
-        while isinstance(outcome := await self._world.call(work, name), Unavailable) and not story.is_forfeit:
+        for tries in count():
+            # A call takes a trip for each slice, and a third of the seeds make those a hundred bytes.
+            outcome = await self._world.call(work, name, CLIENT_TIMEOUT_S * (1 + tries * self.is_calm))
+            if not isinstance(outcome, Unavailable) or story.is_forfeit:
+                break
             await asyncio.sleep(RETRY_S)
         allowed = (*allowed, Deleted, NotFound) if "delete" in story.asked else allowed
         is_refused = isinstance(outcome, ClippoolError) and not isinstance(outcome, allowed)
