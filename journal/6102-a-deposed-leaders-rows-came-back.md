@@ -16,3 +16,6 @@
 That excuse is gone, and each row of a result must now be the first end that was saved (`changed end`), and of no epoch before one that read the draw as open (`older end`).
 On 0.16, the history `ScoresOnOneDiskReturnAfterTheirReruns` breaks the first, and `LossesOnOneDiskReturnWhileTheirDrawsRun` the second.
 `tests/reducer/test_deposed_leaders.py` brings stale replicas back by anti-entropy, a seal, a read, a claim, a restart and a move, among three replicas and among five.
+
+**Two known issues had the same cause.** A job could count two versions of the code, and a lost leader's grant could hide a later score. Their tests are now in `tests/scheduler/test_deposed_rows.py`, where the lone replica takes a real copy.
+`leaders.pml` now holds even if a leader gives up a silent worker. Its planted bugs `ANY_GRANT_TIES` and `NEW_LEADER_SPENDS_AFRESH` needed such a row, break nothing any more, and are gone.

@@ -319,12 +319,10 @@ BUGS = {
     "BARE_ROW_WINS_A_TIE": ("READS", "shown_row_is_in_result"),
     "READ_SHOWS_WHAT_BOTH_HAVE": ("READS", "read_has_saved_rows"),
     "NO_ROOM_IS_A_VOTE": ("READS", "read_has_saved_rows"),
-    "READINGS_NOT_WRITTEN_BACK": ("BUDGET", "counted_score_is_paid"),
+    "READINGS_NOT_COPIED": ("BUDGET", "counted_score_is_paid"),
     "SCORE_BEFORE_READING": ("BUDGET", "counted_score_is_paid"),
-    "NEW_LEADER_SPENDS_AFRESH": ("BUDGET", "budget_stops_no_draw"),
     "STOP_OVERTAKES_ROWS": ("BUDGET", "budget_stops_no_draw"),
     "STOP_WHILE_DRAWS_RUN": ("BUDGET", "budget_stops_no_draw"),
-    "ANY_GRANT_TIES": ("VERSIONS", "one_version_counts"),
     "ONLY_SCORES_TIE": ("VERSIONS", "one_version_counts"),
     "UNSEATED_GRANTED_LATER": ("LISTS", "unseated_rollout_is_listed"),
     "UNSEATED_HAS_NO_AGE": ("LISTS", "unseated_rollout_is_listed"),
@@ -365,7 +363,6 @@ BUGS = {
 }
 # Known issues: each instance breaks that property with no bug planted.
 KNOWN = {
-    "a score that turns up after its version has gone": ("VERSIONS SILENCE", "one_version_counts"),
     "a lost list whose age is forgotten": ("LISTS FORGET", "unseated_rollout_is_listed"),
     "a running list in a cancelled job": ("LISTS CANCEL", "unseated_rollout_is_listed"),
 }

@@ -1,7 +1,8 @@
 /*
  * What leaders decide from the rows and notes that they have read: with BUDGET, VERSIONS or LISTS.
  *
- * A table is a set of facts. Leader e claims two replicas, writes back what one of them lacks, and then acts.
+ * A table is a set of facts. Leader e claims two replicas, which copy each other and adopt that table, and then acts.
+ * No quorum has the third's other rows from then on, so they go at once here.
  * Each write repeats all that is unsaved, and may reach one replica and no other. With COPIES, replicas pass facts on.
  * A seal reads any two of them, so each property is checked for every pair.
  *
@@ -35,13 +36,7 @@ bool is_loaded, is_granter;
 #define NOTES (READING | STOP) /* they may go ahead of rows */
 hidden byte counted_score_is_paid, budget_stops_no_draw;
 
-#ifdef BUG_READINGS_NOT_WRITTEN_BACK
-#define LOAD unsaved = unsaved & ~NOTES
-#elif defined(BUG_NEW_LEADER_SPENDS_AFRESH)
-#define LOAD unsaved = unsaved & ~STOP; view = view & ~READING
-#else
-#define LOAD unsaved = unsaved & ~STOP
-#endif
+#define LOAD skip
 #ifdef BUG_SCORE_BEFORE_READING
 #define HEARD SCORED(0)
 #else
@@ -79,7 +74,7 @@ inline check() {
 #elif defined(VERSIONS)
 /*
  * Leader e may grant draw e - 1, to either version of the code that its job is tied to. A worker may deny its
- * draw, or tell of its score or its failure. With SILENCE, a leader may also give it up.
+ * draw, or tell of its score or its failure. A leader may also give it up.
  */
 byte version[3]; /* by draw: 1 or 2 */
 byte has_scored, never_scores; /* a bit for each draw */
@@ -88,9 +83,7 @@ hidden byte one_version_counts;
 #define SCORES_OF(facts, draw) (facts & SCORED(draw) -> version[draw] : 0)
 #define SCORES(facts) (SCORES_OF(facts, 0) | SCORES_OF(facts, 1) | SCORES_OF(facts, 2))
 #define OPEN_OF(draw) (IS_OPEN(view, draw) -> version[draw] : 0)
-#ifdef BUG_ANY_GRANT_TIES
-#define LOAD tie = SCORES(view) | OPEN_OF(0) | OPEN_OF(1)
-#elif defined(BUG_ONLY_SCORES_TIE)
+#ifdef BUG_ONLY_SCORES_TIE
 #define LOAD tie = SCORES(view)
 #else
 #define LOAD tie = (SCORES(view) -> SCORES(view) : (OPEN_OF(1) -> OPEN_OF(1) : OPEN_OF(0)))
@@ -105,9 +98,7 @@ inline finish(draw) {
     if
     :: d_step { MAY_END(draw) && HAS(begun & ~never_scores, draw) -> has_scored = has_scored | 1 << draw; ADD(SCORED(draw)) }
     :: d_step { MAY_END(draw) && !HAS(has_scored, draw) -> never_scores = never_scores | 1 << draw; ADD(UNSCORED(draw)) }
-#ifdef SILENCE
     :: d_step { MAY_END(draw) -> ADD(UNSCORED(draw)) }
-#endif
     fi
 }
 
@@ -169,19 +160,28 @@ inline check() {
 
 #ifndef NOTES
 #define NOTES 0
+#define READING 0
+#define STOP 0
+#endif
+#ifdef BUG_READINGS_NOT_COPIED
+#define COPIED (view & ~READING)
+#else
+#define COPIED view
 #endif
 
 inline claim(i, j) {
     d_step { e < LEADERS && (e || j == 1) ->
         e++; took = 0; tie = 0; is_granter = false;
-        view = table[i] | table[j]; unsaved = table[i] ^ table[j]; LOAD; is_loaded = !unsaved }
+        view = (table[i] | table[j]) & ~STOP; unsaved = 0;
+        table[0] = table[0] & READING | COPIED; table[1] = table[1] & READING | COPIED; table[2] = table[2] & READING | COPIED;
+        LOAD; is_loaded = true }
 }
 
 inline write(i) {
     if
     :: d_step { unsaved ->
         table[i] = table[i] | unsaved;
-        if :: took & ~(1 << i) -> unsaved = 0; took = 0; is_loaded = true :: else -> took = 1 << i fi }
+        if :: took & ~(1 << i) -> unsaved = 0; took = 0 :: else -> took = 1 << i fi }
     :: d_step { unsaved & NOTES -> table[i] = table[i] | unsaved & NOTES }
     fi
 }

@@ -588,3 +588,17 @@ def test_a_lifted_seal_begins_no_generation_for_the_next_leader():
     loaded = Reading(cluster.job(A).entry, [cluster.claim(name, 2) for name in (A, B)]).loaded()
     assert (len(cluster.job(A).redos), loaded.generation) == (2, 1)
     assert cluster.write([A], [Row(0)], epoch=2, generation=loaded.generation) == [TAKEN]
+
+
+def test_a_redo_of_a_shard_lists_no_copy_that_was_behind_a_score():
+    cluster, stopped = Cluster.with_job(), {"cause": Cause.PREEMPTED, "seconds": 8}
+    behind = [Row(0), Row(0, LOST, 1, **stopped), Row(0, GRANTED, 2)]
+    ahead = [Row(1, LOST, **stopped), Row(1, draw=1), Row(1, LOST, 2, **stopped)]
+    cluster.write(NAMES, [*behind, *ahead, Row(7)])
+    cluster.redo([(0, 0)])
+    cluster.write(
+        NAMES, [Row(0, LOST, 3, generation=1, **stopped), Row(0, draw=4, generation=1)], generation=1
+    )
+    cluster.redo([(0, 0)])
+    shown = stages_of(cluster.job(A).table.draws.sealed())
+    assert [key for key, stage in shown.items() if stage == LOST] == [(0, 3), (1, 0)]

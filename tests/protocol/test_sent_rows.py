@@ -21,7 +21,7 @@ from clippool.protocol.reports.draws.table import CODES, MALFORMED, PLACING, Dra
 from clippool.protocol.reports.uris import tag_of
 from clippool.protocol.reports.values import CONFLICTING, Reports, row_dtype
 from tests.protocol.test_draw_table import mangled
-from tests.protocol.written import packed, random_row
+from tests.protocol.written import Row, V, W, packed, random_row
 
 SPEC = Spec(shards=3, deadline_s=1, rollouts_per_shard=2, metrics={"a": Metric(), "b": Metric()})
 LAYOUT, EVERY = Layout.of(SPEC), np.arange(6)
@@ -155,3 +155,12 @@ def test_a_leader_cannot_write_a_sent_row():
     table = Rows(6, np.array([(0.0, 1.0)] * 2).tobytes())
     placings = place((table,), heads, draws.rows, draws.scores, draws.text, b"", dict(draws.runners), *CODES)
     assert draws.array["suspect"][0] & Sent.ROW and np.frombuffer(placings, PLACING)["status"][0] == MALFORMED
+
+
+@pytest.mark.parametrize(("again", "conflicts"), [(0.0, False), (-0.0, False), (5e-324, True)])
+def test_minus_zero_is_the_same_score_as_zero(again, conflicts):
+    table = DrawTable(LAYOUT, [(-1, 1)] * 2, Runners(), Gates(1), 0)
+    for stamp, runner, score in (1, W, -0.0), (2, W, again), (3, V, again):
+        row = Row(0, runner=runner, epoch=stamp, scores=(score, math.nan), suspect=Sent.ROW)
+        table.merge(packed([row], 2))
+    assert bool(table.shown(EVERY).array["suspect"][0] & Sent.CONFLICTING) == conflicts

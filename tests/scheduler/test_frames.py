@@ -8,7 +8,7 @@ import pytest
 from clippool.model.causes import Cause
 from clippool.model.draws import Stage
 from clippool.model.spec import Metric
-from clippool.wire.fleet import HELD, MAX_SEATS, Happened, Hello
+from clippool.wire.fleet import ALONG, HELD, MAX_SEATS, Happened, Hello
 from tests.scheduler.fleet import Run, frame_of
 from tests.scheduler.world import World, steady
 
@@ -162,3 +162,15 @@ def test_a_worker_that_sends_garbage_harms_no_other_job(seed):
     world.send, world.note_grant = garbled, lambda one: None
     world.finish(job)
     assert job.scores() == dict.fromkeys(range(80), 1) and not job.lost
+
+
+@pytest.mark.parametrize("kind", [Happened.LOST + ALONG, Happened.FAILED + ALONG])
+def test_a_draw_that_is_lost_for_a_cause_of_a_later_release_is_unaccounted(kind):
+    world = World(steady(2))
+    world.worker(form="list", slots=0)
+    worker, job = world.worker(slots=1), world.submit(2)
+    world.until(lambda: worker.running and not worker.news)
+    send_instead(worker, [(0, 0.1, kind, (), b"", b"", max(Cause) + 1)])
+    worker.seats[0].ended_at = world.now
+    world.until(lambda: job.lost)
+    assert [row.cause for row in job.lost] == [Cause.UNACCOUNTED]

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from clippool.model.causes import Cause
 from clippool.model.limits import MAX_DEADLINE_S, MAX_URI_CHARS
 from clippool.scheduler.columns import Array, cut, fixed, totals, where
 from clippool.scheduler.interface import Messages
@@ -44,6 +45,7 @@ class Frames:
         )
         self.is_along = told["kind"] >= ALONG
         told["kind"] &= ALONG - 1
+        told["cause"][told["cause"] >= len(Cause)] = Cause.UNACCOUNTED  # replicas would refuse its row
         frame = self.frame = np.arange(len(sizes)).repeat(events)
         self.score_bytes = 8 * told["scores"].astype(np.intp)
         self.text_bytes = told["uri_bytes"].astype(np.intp) + told["trace_bytes"]

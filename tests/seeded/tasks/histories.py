@@ -53,7 +53,7 @@ class GrantArrivesAfterItsDenial(History):
 
 class WorkerIsLateToANewLeader(History):
     async def unfold(self):
-        await self.begin(2, 3, gate=2)
+        await self.begin(1, 3, shards=2, gate=2)
         self.lead("n1")
         await self._faults.worker_stalls(self.workers[0], 1.5)
 

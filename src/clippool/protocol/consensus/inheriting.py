@@ -19,7 +19,7 @@ from clippool.model.text_spans import gather_text
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports.drawn import RESUMED, drawn_of
 from clippool.protocol.reports.draws.sent import only
-from clippool.protocol.reports.draws.voiding import without_ages
+from clippool.protocol.reports.draws.voiding import follow, without_ages
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.summed import are_absent
 
@@ -93,11 +93,7 @@ def inherited(spec: Spec, old: Spec, draws: Draws, has_score: Flags) -> Inherite
 def _follow_open(rows: DrawRows) -> Flags:
     """A copy behind an open draw is dropped if it has scored. To keep the rest would favour slow ones."""
     is_open: Flags = rows["stage"] == int(Stage.GRANTED)
-    if not is_open.any():
-        return is_open
-    before, is_first = is_open.cumsum() - is_open, np.append(True, np.diff(rows["rollout"]) != 0)
-    found: Flags = before > np.maximum.accumulate(before * is_first)
-    return found
+    return follow(is_open, np.diff(rows["rollout"]) == 0) if is_open.any() else is_open
 
 
 def _are_run_by(draws: Draws, names: set[str]) -> Flags:

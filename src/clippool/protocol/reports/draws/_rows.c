@@ -349,7 +349,13 @@ static Held best_sent(const Rows *self, uint32_t rollout, int stage) {
 }
 
 static int differs(const Rows *self, const Cell *cell, int flags, const char *scores) {
-    return (cell->suspect ^ flags) & AVERAGED || memcmp(cell->scores, scores, score_bytes(self));
+    int found = (cell->suspect ^ flags) & AVERAGED;
+    for (Py_ssize_t at = 0; at < self->metrics; at++) {
+        double own, other;
+        memcpy(&own, cell->scores + 8 * at, 8), memcpy(&other, scores + 8 * at, 8);
+        found |= own != other && !(isnan(own) && isnan(other));
+    }
+    return found != 0;
 }
 
 static uint64_t unflagged_hash(const Rows *self, Row row, const char *scores, const char *text) {

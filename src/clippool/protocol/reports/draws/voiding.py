@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import DrawRows, Draws, Runner, Stage, are_sent
+from clippool.protocol.reports.generations import by_generation
 from clippool.protocol.reports.redone import shards_of
 from clippool.protocol.reports.values import RedoDecision
 
@@ -25,13 +26,8 @@ _CENSORING = Cause.PREEMPTED, Cause.SLOW_WORKER
 _MIN_AGE_S = np.float32(MIN_AGE_S)
 
 
-def _by_generation(redos: Sequence[RedoDecision]) -> list[tuple[int, RedoDecision]]:
-    """Each with the generation that it began."""
-    return list(enumerate((one for one in redos if one.request), 1))
-
-
 def _of_redone_workers(rows: DrawRows, runners: Mapping[int, Runner], redos: Sequence[RedoDecision]) -> Flags:
-    redone_in = {name: at for at, one in _by_generation(redos) for name in one.without}
+    redone_in = {name: at for at, one in by_generation(redos) for name in one.without}
     named = runners.items() if redone_in else ()
     latest = ((key, max(redone_in.get(name, 0) for name in one.workers)) for key, one in named)
     if not (pairs := sorted(pair for pair in latest if pair[1])):
@@ -44,7 +40,7 @@ def _of_redone_workers(rows: DrawRows, runners: Mapping[int, Runner], redos: Seq
 
 def _in_redone_shards(rows: DrawRows, redos: Sequence[RedoDecision], per_shard: int) -> Flags:
     found = np.zeros(len(rows), bool)
-    for generation, redo in _by_generation(redos) if len(rows) else ():
+    for generation, redo in by_generation(redos) if len(rows) else ():
         if redo.shards or redo.packed:
             (firsts, lasts), shards = shards_of(redo).edges.T, rows["rollout"] // per_shard
             at = firsts.searchsorted(shards, "right") - 1
@@ -76,13 +72,26 @@ def are_cut_off(rows: DrawRows) -> Flags:
     return found
 
 
+def follow(are_such: Flags, are_alike: Flags) -> Flags:
+    """Whether each row comes after such a row in its run. `are_alike` says which neighbours share a run."""
+    before = are_such.cumsum() - are_such
+    found: Flags = before > np.maximum.accumulate(before * np.append(True, ~are_alike))
+    return found
+
+
+def _are_behind_scores(rows: DrawRows) -> Flags:
+    """Of their own generations. Such a copy had no say, and was stopped whatever its own outcome."""
+    are_alike = (np.diff(rows["rollout"]) == 0) & (np.diff(rows["generation"]) == 0)
+    return follow((rows["stage"] == int(Stage.SCORED)) & ~are_sent(rows), are_alike)
+
+
 def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> Draws:
     """The draws as a reader that knows nothing of the redos must see them.
 
     A void draw becomes DENIED, with the cause RETRIED if it was heard to start, and `cut_short` if it was
     cut off. But a lost one stays where `Redos.outlasting` would keep it, with the age that this leaves it.
     A shard may have been named for being slow, so its open draws are lost too, and unknown, unless the
-    redo spared no report.
+    redo spared no report, or they are copies behind a score.
     """
     if not any(one.request for one in redos):
         return draws
@@ -95,12 +104,13 @@ def after_redos(draws: Draws, redos: Sequence[RedoDecision], per_shard: int) -> 
         return draws
     void, are_named = rows.take(places), are_named.take(places)
     seconds, are_censored = void["seconds"], np.isin(void["cause"], _CENSORING)
-    restarted_in = max((at for at, one in _by_generation(redos) if not one.kept), default=0)
+    restarted_in = max((at for at, one in by_generation(redos) if not one.kept), default=0)
     are_afresh = are_named & are_censored & ((seconds == _MIN_AGE_S) | (void["generation"] < restarted_in))
-    were_cut = are_named & ~of_workers.take(places) & (void["stage"] == Stage.GRANTED)
+    are_spare = are_named & _are_behind_scores(rows).take(places)
+    were_cut = are_named & ~are_spare & ~of_workers.take(places) & (void["stage"] == Stage.GRANTED)
     were_cut &= void["generation"] >= restarted_in
     void["stage"][were_cut], void["cause"][were_cut], seconds[were_cut] = Stage.LOST, Cause.RETRIED, 0
-    stay = (void["stage"] == Stage.LOST) & ~are_afresh
+    stay = (void["stage"] == Stage.LOST) & ~(are_afresh | are_spare)
     have_ages = stay & (seconds > _MIN_AGE_S) & (are_censored | void["cut_short"])
     seconds[have_ages] = _MIN_AGE_S * (are_censored & ~are_named)[have_ages]
     void["cut_short"][~stay] = are_cut_off(void)[~stay]
