@@ -8,9 +8,10 @@ An independent test of the fixes 6000 to 6023, run by a model, found these fault
 | Lists of scores beside their means, an answer key and a file of metrics were refused | The same change, and only a file with all of the others' columns is refused for its cells |
 | A stored metric `Correct` no longer went with a file's | A comparison matches names without their case and punctuation |
 | After a second of refusals an urgent job never preempted again, since only a score cleared its count | It tries again after 10 s, or twice as long as its refusals have lasted |
-| A refused job took each rare try of its team's resting rate, so the team's next job never started | Those tries go first to jobs that have not been refused |
+| A refused job took each rare try of its team's resting rate, so the team's next job never started | Those tries go first to jobs that have not been refused. And what had started before there was a rate counted as a debt: 64 starts at 0.1 a second |
 | While the ledger had no quorum, a lowered limit came back at its old size | The members' values come before those that the keeper remembers |
 | A seeded list in the order of finishing gave a top-up its slow end: 0.32 for 0.5 | A job with a `from_job` shuffles a call that serves part of its shard. The worker cannot tell such a list from one in the order of its seeds, so those rollouts may show each other's scores |
 | A block whose service kept refusing held its seat for ever | It is listed as lost once one rollout has been refused for 10 s |
+| In a child process, `inspect.run` started samples far ahead of its one thread of saves, so a kill lost most scores | A start waits for the saves before it |
 
 Their tests are beside those of the first fixes.

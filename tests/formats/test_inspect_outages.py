@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import threading
+import time
 from contextlib import suppress
 from urllib.parse import urlsplit
 
@@ -14,6 +15,7 @@ from inspect_ai.solver import solver
 
 import clippool
 import clippool.inspect
+from clippool.inspect.saving import Saver
 
 pytestmark = [pytest.mark.slow, pytest.mark.integration]
 
@@ -110,3 +112,20 @@ def test_an_outage_does_not_time_out_a_sample_that_looks_up_a_host(across_an_out
 def test_an_outage_does_not_time_out_the_samples_of_a_child(across_an_outage, monkeypatch):
     monkeypatch.setattr(clippool.program, "is_child", lambda: True)
     assert across_an_outage(2, lambda: asyncio.sleep(0.1)) == 1
+
+
+def test_inspects_samples_do_not_run_far_ahead_of_their_saves(run, monkeypatch):
+    save, ended, backlogs = Saver.save, [], []
+
+    def save_over_a_long_link(*arguments):
+        backlogs.append(len(ended) - len(backlogs))
+        time.sleep(0.2 * (len(ended) < 60))
+        save(*arguments)
+
+    async def work(state):
+        ended.append(state.sample_id)
+        return 1
+
+    monkeypatch.setattr(Saver, "save", save_over_a_long_link)
+    run(task_of(work, 60), max_samples=4)
+    assert max(backlogs) <= 16

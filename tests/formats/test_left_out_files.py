@@ -98,6 +98,13 @@ def test_a_file_with_a_cell_that_is_no_verdict_is_refused_by_name(tmp_path, odd)
         read_paths(tmp_path)
 
 
+@pytest.mark.parametrize("other", [{"correct": "B"}, {"correct": 3, "total": 4}])
+def test_an_answer_key_or_a_count_of_passes_is_left_out(tmp_path, other):
+    write(tmp_path / "results.jsonl", *({"id": at, "correct": at < 4} for at in range(10)))
+    write(tmp_path / "other.jsonl", *({"id": at} | other for at in range(10)))
+    assert figures(read_paths(tmp_path))[:2] == (0.4, 10)
+
+
 def test_verdicts_may_come_in_lists(read):
     assert (
         figures(read(json.dumps([{"task_id": at, "correct": [True, at > 4]} for at in range(10)])))[0] == 0.75

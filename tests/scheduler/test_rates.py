@@ -195,10 +195,13 @@ def test_an_urgent_job_preempts_again_after_a_moment_of_refusals():
     assert world.finish(world.run_to(2).submit(16, priority=5, preempts=True)) < 30
 
 
-def test_a_job_that_is_always_refused_does_not_starve_its_teams_next():
-    world = limited([32], lambda _, held: REFUSED if held.token == first.token else 0.5, 32)
-    first = world.submit(10_000, limits=("x",))
-    assert world.finish(world.run_to(10).submit(200, limits=("x",))) < 40
+@pytest.mark.parametrize("retry_s", [1, 10])
+def test_a_job_that_is_always_refused_does_not_starve_its_teams_next(retry_s):
+    refused = REFUSED._replace(retry_s=retry_s)
+    world = limited([64], lambda _, held: refused if held.token == first.token else 0.5, 64, turn_s=0.1)
+    first = world.submit(1000, limits=("x",))
+    job = world.run_to(10).submit(10_000, limits=("x",))
+    assert len(start_times(world.run_to(70), job)) > 200
 
 
 def wanted(world):

@@ -119,6 +119,8 @@ class _Evaluation:
         return self._saver.lost.get(place, ()) + (LostDraw(place[1], "retried"),) * reruns
 
     async def _start(self, place: Place, lost: tuple[LostDraw, ...]) -> bool:
+        if self._saves:  # or samples would run far ahead of what a kill leaves
+            await asyncio.shield(asyncio.wrap_future(self._saves[-1]))
         while True:
             try:
                 return await asyncio.wrap_future(self._starting.submit(self._saver.start, place, lost))

@@ -125,13 +125,13 @@ def review(state: State, now: float) -> None:
     """Call it before anything is granted."""
     limits = state.limits
     limits.allowed[limits.lapses_at < now] = 0
+    limits.permits[limits.per_s == math.inf] = 0  # what started with no rate is no debt
     is_learning = (limits.started != 0) | (limits.refused > 0) | (limits.per_s < math.inf)
     for row in where(is_learning & _are_learnt(state)).tolist():
         backoff = limits.backoff[row]
         backoff.note(limits.started.item(row), limits.refused.item(row), limits.retry_s.item(row), now)
         limits.per_s[row], limits.permits[row] = backoff.per_s, limits.permits[row] + backoff.permits(now)
     limits.started[:] = limits.refused[:] = 0
-    limits.permits[limits.per_s == math.inf] = 0
     if len(paced := where(limits.per_s < math.inf)):
         lead_s = pace.lead_s(state)
         most = np.ceil(limits.per_s[paced] * min(max(lead_s, BURST_S), MAX_WAITING_S))

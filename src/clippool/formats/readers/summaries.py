@@ -17,6 +17,7 @@ from clippool.formats.table import FILE, Table, listed, plain
 from clippool.model.errors import Invalid
 
 _SUMMARY = re.compile(r"summar(y|ies)|aggregated?|metrics|stat(istic)?s|totals?|leaderboard|overview|overall")
+_MOST = 0.8
 _MIN_DECIMALS = 2  # to which a summary's means are taken to be rounded
 
 Key = tuple[str, ...]
@@ -112,9 +113,16 @@ class _Folder:
         )
 
     def may_have_scores(self, table: Table) -> bool:
-        """Of a file with none that can be read: whether it has all of the main files' columns."""
+        """Of a file with none that can be read: whether it is like the main files, but for some cells."""
         is_one_figure = len(table) == 1 < self._largest and not self._has_usual_ids(table)
-        return not (self._has_harness or is_one_figure) and _columns(table) >= self._usual
+        if self._has_harness or is_one_figure or not _columns(table) >= self._usual:
+            return False
+        headings = table.find(self._score_headings(self._main[0])[0])
+        if not headings:
+            return False
+        values = read_column("score", table.merged(headings), ".").values
+        share = ((values >= 0) & (values <= 1)).mean()
+        return bool(share > 0 if _columns(table) == self._usual else share >= _MOST)
 
     def has_crashes(self, source: Source, table: Table) -> bool:
         """Of a file with no scores. A rollout that crashed may have a record like the others."""
