@@ -1,4 +1,4 @@
-"""An open bug of a declared range that the scores so far hardly fill. See journal/6607."""
+"""An open bug of a declared range that the scores so far hardly fill. See journal/6305."""
 
 from random import Random
 
@@ -6,12 +6,9 @@ import clippool
 from tests.known_issues.test_bounds import known
 
 
-@known("a declared range is ignored if it is ten times as wide as the scores that are kept")
-def test_intervals_cover_a_hard_benchmark_whose_failures_get_a_little_credit():
-    random, truth, held = Random(1), 0.05 + 0.95 * 0.025, 0
-    for _ in range(100):
-        scores = [1 if random.random() < 0.05 else 0.05 * random.random() for _ in range(20)]
-        workers = [f"w{shard % 4}" for shard in range(20)]
-        result = clippool.pool(scores, None, 1, workers=workers, value_range=(0, 1), rollouts_per_shard=1)
-        held += result.interval[0] <= truth <= result.interval[1]
-    assert held >= 90
+@known("one or two passes among failures with a little credit are cut as far reports")
+def test_the_estimate_counts_the_rare_passes_of_a_hard_benchmark():
+    random = Random(1)
+    scores, workers = [1] + [0.05 * random.random() for _ in range(19)], [f"w{at % 4}" for at in range(20)]
+    result = clippool.pool(scores, None, 1, workers=workers, value_range=(0, 1), rollouts_per_shard=1)
+    assert result.estimate > 0.9 * result.plain_mean

@@ -66,6 +66,26 @@ def test_a_job_that_awaits_a_check_still_wants_its_fleet():
     assert sum(pool.wanted_slots for pool in world.scheduler.queue("t:run", Asked()).pools) == 24
 
 
+def dispute_beside_a_third_worker(third_s):
+    """The third runs a draw of so many seconds, of another checkpoint."""
+    world = fleet_with(1, lambda worker, _: worker != 1, slowness=lambda worker: 1 if worker else third_s)
+    world.of_model("other", 1, 1)
+    world.run(7), world.join(8), world.join(8), world.run(1)
+    job = world.of_model("m", 50)
+    world.until(lambda: "cross-check" in (world.scheduler.waiting_for(job.token) or ""), 60)
+    return world, job
+
+
+def test_a_third_worker_whose_draw_hangs_is_not_waited_for_long():
+    world, job = dispute_beside_a_third_worker(10_000)
+    assert world.finish(job) < 60 and not world.convictions
+
+
+def test_workers_that_await_a_third_run_an_urgent_job_meanwhile():
+    world, job = dispute_beside_a_third_worker(40)
+    assert world.finish(world.submit(8, 1, priority=1, deadline_s=12)) < 8 and not job.over_at
+
+
 def test_sound_workers_load_each_checkpoint_twice_and_replay_nothing():
     world = fleet_with(4)
     sweep(world, 16)

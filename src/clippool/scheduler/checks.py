@@ -32,6 +32,7 @@ MATCHED_SETS = 32  # or has always scored just as its controls, as with honoured
 MIN_SHIFT = 1 / 6  # standard errors, by which a suspect must move a job to hold it
 RECORD_UNITS = 50  # for each worker. They raise the alarm if a tenth of a fleet is half a deviation off
 BUDGET, MAX_CREDIT = 0.005, 1_000  # replays for each draw that counts, and how many may be saved up or owed
+SUMMONS_S, SUMMONS_DRAWS = 30.0, 10  # for so long, and so many draws' length, are summoned workers awaited
 FREE_DRAWS = 20  # for so many of a suspect's draws, a job waits for others to bring evidence, with no replays
 
 
@@ -89,6 +90,7 @@ class Checks:
         """`convict` takes an account, a page, a bet, a job, a group and the time."""
         self._state, self._convict, self._credit = state, convict, float(MAX_CREDIT)
         self._checks: dict[int, _Check] = {}  # by account
+        self._summoned_at: dict[int, float] = {}  # likewise, while its check awaits workers
 
     def earn(self, draws: int) -> None:
         self._credit = min(self._credit + BUDGET * draws, MAX_CREDIT)
@@ -108,11 +110,12 @@ class Checks:
         self._state.workers.is_summoned[:] = False
         for account in self._checks.keys() - suspects:
             self.end(account)
+        since, self._summoned_at = self._summoned_at, {}
         for account in suspects:
-            is_held |= self._hold_for(account, may_wait, has_work, now)
+            is_held |= self._hold_for(account, may_wait, has_work, since.get(account, now), now)
         return is_held
 
-    def _hold_for(self, account: int, may_wait: Array, has_work: Array, now: float) -> Array:
+    def _hold_for(self, account: int, may_wait: Array, has_work: Array, since: float, now: float) -> Array:
         state = self._state
         jobs, workers, accounts = state.jobs, state.workers, state.accounts
         (name, scope), (page, bet) = accounts.subject[account], accounts.best(account)
@@ -156,7 +159,11 @@ class Checks:
             )
             replays = Replays(exhibit, spec, jobs.terms[job].owner, metric, scope, False)
             if self._summon(replays, job, worker):
-                return is_free | is_moved
+                self._summoned_at[account] = since if workers.is_summoned[worker] else now
+                if now < since + SUMMONS_S + SUMMONS_DRAWS * state.draw_s:
+                    return is_free | is_moved
+                accounts.checked[account] = accounts.level[account]  # a draw may hang, and two others idle
+                return is_free
             if len(replays.controls(state, job, worker)) >= CONTROLS:
                 way, token = ranks.WAYS[bet], jobs.token.item(job)
                 mild = ranks.TILTS.tolist().index(way * min(shift, MILD)) if abs(way) == 1 else None
@@ -164,13 +171,21 @@ class Checks:
         return is_free | is_moved & (account in self._checks)
 
     def _summon(self, replays: Replays, job: int, suspect: int) -> bool:
-        """Returns whether the check must wait until some of them have ended their draws."""
+        """Returns whether the check must wait for some of them to end their draws, or for urgent work."""
         state, workers = self._state, self._state.workers
         if not state.jobs.affinity[job] or state.jobs.stage[job] != ACTIVE:
             return False
         own = where(replays.witnesses(state, job, suspect))
         if len(own) < CONTROLS:
             return False
+        jobs = state.jobs
+        if (
+            (jobs.left > 0)
+            & (jobs.owner == jobs.owner[job])
+            & (jobs.priority > jobs.priority[job])
+            & ~jobs.is_out
+        ).any():
+            return True
         must_load = ~placing.are_held(state, own, job)
         own = own.take(np.lexsort((workers.busy.take(own), ~workers.is_summoned.take(own), must_load)))
         workers.is_summoned[own := np.append(own[:CONTROLS], suspect)] = True
