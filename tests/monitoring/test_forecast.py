@@ -87,3 +87,14 @@ def test_last_shards_that_do_not_come_at_the_jobs_pace_have_no_time():
 def test_a_job_with_every_shard_that_still_cannot_close_has_no_time():
     assert at(100, range(100), range(100)).time_left_s == 0
     assert at(100, range(100), range(100), awaited="It is held.") == (None, None, "waiting", "It is held.")
+
+
+def test_a_budget_that_will_end_a_job_sets_its_time():
+    def after_20(dollars):
+        spec = Spec(100, 60, budget={"dollars": dollars, "calls": 5})
+        return at(20, range(20), range(1, 21), spec, spent={"dollars": 2})
+
+    found = after_20(5)
+    assert (found.time_left_s, found.outlook) == (near(30), None)
+    assert found.outlook_text == "Its budget will be spent after about 50 of its 100 shards."
+    assert after_20(50)[:3] == (near(80), None, "late")

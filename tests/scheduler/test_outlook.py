@@ -29,3 +29,20 @@ def test_a_job_whose_draws_all_hang_is_quiet_and_its_shards_show_them():
     running = world.scheduler.running(job.token, 0)
     assert [(one.rollout, one.worker, one.attempt) for one in running] == [(0, "only", 0), (1, "only", 0)]
     assert all(3.5 < one.seconds < 5 for one in running) and not world.scheduler.running(job.token, 1)
+
+
+VISION = {"groups": {"text": ((0, 0),), "vision": ((1, 99),)}, "group_needs": {"vision": ("gpu",)}}
+
+
+@pytest.mark.parametrize(
+    "stuck", [{"needs": ("gpu",)}, {"task_version": "other"}, {"limits": ("unset",)}, VISION]
+)
+def test_rollouts_that_cannot_take_a_jobs_slots_are_not_ahead_of_it(stuck):
+    world = World(steady(2))
+    world.worker(8)
+    world.submit(100, 4, **stuck)
+    later = world.submit(100, 4)
+    world.run(10)
+    backlog = world.scheduler.backlog(later.token, world.now)
+    assert backlog.running >= 8 and not backlog.ahead
+    assert backlog.undealt / backlog.per_s + backlog.tail_s == pytest.approx(world.finish(later), rel=0.2)

@@ -27,6 +27,7 @@ from clippool.reducer import contained
 from clippool.reducer.process import Reducer
 from clippool.scheduler.columns import cut, sizes_of
 from clippool.scheduler.interface import GATE_SHIFT, TURN_S, Messages
+from clippool.scheduler.roster import GONE_S
 from clippool.scheduler.scheduler import Scheduler
 
 QUIET_TURN_S = 0.1  # with no news, while it has jobs
@@ -36,6 +37,7 @@ MIN_EXTRA_GAP_S = 0.01
 EXTRA_SHARE = 0.1  # of a core. More extra turns would keep a busy leader from hearing of its saves
 # While many jobs load, that gets so many times what the last turn took. Turns would leave it almost nothing.
 LOADING_TIMES, MAX_LOADING_S = 3, 0.3
+RETIRE_AFTER_S = 60.0  # with no job, if it has never heard a worker
 MAX_INBOX_BYTES = 64 * 2**20  # further frames are dropped
 
 
@@ -55,7 +57,8 @@ class Leader:
         self.scheduler = Scheduler(reducer.ports.random.getrandbits(62) + 1, port.now())
         self._store = DrawStore(reducer, self._on_saved, lambda *lost: self.jobs.on_lost(*lost))
         self.jobs: LedJobs = LedJobs(task, reducer, self.scheduler, self._store, self._change, aside)
-        self._loans, self.heard_at = Borrower(task, self.scheduler, port), port.now()
+        self._loans = Borrower(task, self.scheduler, port)
+        self.needed_until = port.now() + RETIRE_AFTER_S  # even with no job
         self._inbox, self._inbox_bytes = deque[Frames](), 0
         self._gates: dict[int, str] = {}  # each one's reducer, by its number
         self._timer: asyncio.TimerHandle | None = None
@@ -78,7 +81,7 @@ class Leader:
             self._timer.cancel()
 
     def hear(self, gate: str, frames: Frames) -> None:
-        self.heard_at = self._port.now()
+        self.needed_until = self._port.now() + GONE_S  # only it can list these workers once they have gone
         if self._inbox_bytes < MAX_INBOX_BYTES:
             self._gates[(frames.links or frames.closed)[0] >> GATE_SHIFT] = gate
             self._inbox.append(frames)

@@ -31,7 +31,6 @@ from clippool.reducer.process import Reducer
 from clippool.scheduler.interface import GATE_SHIFT
 
 UPKEEP_S = 1.0
-RETIRE_AFTER_S = 60.0  # with no jobs and no frames
 RESTART_AFTER_S = 1.0  # a scheduler that has failed
 STATUSES_TIMEOUT_S, FLEET_TIMEOUT_S = 3.0, 0.25
 # A leader that has taken over counts nothing until its predecessor has stopped, and its workers have called.
@@ -125,7 +124,7 @@ class Scheduling(Operators):
             self._pieces.tidy(now := self._port.now())
             self._pin(now - began_at, now)
             for task, leader in list(self.leaders.items()):
-                is_idle = not leader.jobs and now - leader.heard_at > RETIRE_AFTER_S
+                is_idle = not leader.jobs and now > leader.needed_until
                 if is_idle or now - self._early.get(task, now) > UPKEEP_S:
                     self._drop(task)
                 else:

@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import Annotated, Literal, TypeVar
 
@@ -126,9 +127,27 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     closed_jobs: list[str] = []  # final jobs that counted its reports, if it is convicted or banned
     team: str | None = None  # of its token, or whose jobs doubt it
     activity: Activity | None = None  # None if it is listed only for its standing
-    busy_slots: int = 0
+    busy_slots: int = 0  # in which a rollout of this task runs
     has: tuple[str, ...] = ()
     silent_s: float | None = None  # of one that has gone
+    run_id: str | None = None  # of its process, whose tasks all share its `slots`
+
+
+class Slots(msgspec.Struct, frozen=True):
+    """Of live workers. One that takes no more work has only those that are still in use."""
+
+    total: int = 0
+    in_use: int = 0
+
+
+def _slots_of(workers: Iterable[WorkerStatus]) -> Slots:
+    """Each process counts once, whatever its number of tasks."""
+    processes = dict[tuple[str, str | None, str | None], tuple[int, int]]()
+    for one in workers:
+        offered, used = processes.get(process := (one.name, one.team, one.run_id), (0, 0))
+        takes_work = one.activity in ("idle", "working") and not one.reason
+        processes[process] = max(offered, one.slots * takes_work), min(used + one.busy_slots, one.slots)
+    return Slots(sum(map(max, processes.values())), sum(used for _, used in processes.values()))
 
 
 class WorkerList(msgspec.Struct, frozen=True):
@@ -138,6 +157,15 @@ class WorkerList(msgspec.Struct, frozen=True):
     partial: bool = False
     gone: list[WorkerStatus] = []  # in the last ten minutes, the latest first
     drained: list[str] = []  # by an admin, whether or not they are live
+    slots: Slots = Slots()
+    task_slots: dict[str, Slots] = {}  # a worker of several tasks counts in each
+
+    def with_slots(self) -> "WorkerList":
+        live, by_task = [one for one in self.workers if one.live], defaultdict[str, list[WorkerStatus]](list)
+        for one in live:
+            by_task[one.task or ""].append(one)
+        task_slots = {task: _slots_of(own) for task, own in by_task.items()}
+        return replace(self, slots=_slots_of(live), task_slots=task_slots)
 
 
 class WorkerChoice(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -85,7 +85,7 @@ class Peek(Provisional, frozen=True, kw_only=True):
     deadline_in_s: float = 0
     next_look_s: float | None = None  # until a job with a goal may next stop
     outlook: Outlook | None = None  # "late" means that it is likely to miss its deadline
-    outlook_text: str | None = None  # with no `outlook`, why the time left cannot be told
+    outlook_text: str | None = None  # with no `outlook`, why the time left cannot be told, or is cut short
 
 
 class Wanted(msgspec.Struct, frozen=True, kw_only=True):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from clippool.model.backlog import Backlog
 from clippool.model.views import RunningRollout
 from clippool.scheduler import census, halves, limits, listing, pace, survival
-from clippool.scheduler.columns import Array, where
+from clippool.scheduler.columns import Array, totals, where
 from clippool.scheduler.dealing import are_sound
 from clippool.scheduler.endgame import MAX_SHIFT
 from clippool.scheduler.lengths import bins_of
@@ -37,7 +37,9 @@ def backlog(state: State, job: int, now: float) -> Backlog | None:
     if jobs.stage[job] != ACTIVE:
         return None
     undealt = np.maximum(jobs.left - jobs.busy, 0)
-    ahead = int(_taken_first(state, job, undealt, jobs.stage == ACTIVE, is_strict=True).sum() - undealt[job])
+    are_rivals = (_overlap(state, job) > 0) & _have_room(state, job)
+    rivalling = np.maximum(undealt - _out_of_reach(state, job), 0)
+    ahead = int(_taken_first(state, job, rivalling, are_rivals, is_strict=True).sum() - undealt[job])
     quiet_s = float(now - jobs.scored_at[job]) if jobs.scored_at[job] > -np.inf else 0
     found = Backlog(int(undealt[job]), int(jobs.busy[job]), ahead, quiet_s=quiet_s)
     if why := _why_blocked(state, job, now):
@@ -71,12 +73,40 @@ def _slots_by_kind(state: State) -> Array:
     return np.bincount(workers.kind, workers.slots * are_sound(state), len(state.eligibility.matrix))
 
 
+def _overlap(state: State, job: int) -> Array:
+    """By job: the share of its slots that this one could use too."""
+    jobs, slots, matrix = state.jobs, _slots_by_kind(state), state.eligibility.matrix
+    shares = (slots * matrix[:, jobs.audience[job]]) @ matrix / np.maximum(slots @ matrix, 1)
+    found: Array = shares.take(jobs.audience) * (jobs.stage == ACTIVE)
+    found[job] = 1
+    return found
+
+
+def _have_room(state: State, job: int) -> Array:
+    """By job: whether its limits let it take a slot, or it waits for the same limit as this one."""
+    named = state.jobs.limits
+    shares_a_limit = np.isin(named, named[job][named[job] > 0]).any(1)
+    flags: Array = np.where(shares_a_limit, limits.own_room(state), limits.room(state)) > 0
+    return flags
+
+
+def _out_of_reach(state: State, job: int) -> Array:
+    """By other job: the undealt rollouts of its groups whose needs none of this one's workers meets."""
+    jobs, piles, eligibility = state.jobs, state.piles, state.eligibility
+    split = where((piles.size > 0) & (np.arange(len(piles.size)) != job))
+    kinds, rows = (
+        where(_slots_by_kind(state) * eligibility.matrix[:, jobs.audience[job]]),
+        piles.rows_of(split),
+    )
+    is_met = eligibility.meet(kinds[:, None], piles.needs.take(rows)).any(0)
+    sizes = np.fromiter(map(len, piles.items.take(rows)), np.intp)
+    return totals(split.repeat(piles.size.take(split)), sizes * ~is_met, jobs.capacity)
+
+
 def _taken_first(state: State, job: int, queued: Array, among: Array, is_strict: bool = False) -> Array:
     """By job of its owner: how many rollouts are dealt until this job's last. Strictly, only those ahead."""
     jobs, own = state.jobs, float(queued[job])
     queued = queued.astype(float) * (among & (jobs.owner == jobs.owner[job]) & ~jobs.is_out & (own > 0))
-    if is_strict:
-        queued *= jobs.busy < jobs.max_running
     are_peers, are_older = jobs.priority == jobs.priority[job], jobs.accepted_ms < jobs.accepted_ms[job]
     larger = queued * (are_peers & are_older & (jobs.size >= SMALLER * jobs.size[job]))
     taken: Array = queued * ((are_peers & are_older) | (jobs.priority > jobs.priority[job])) - larger
@@ -103,13 +133,11 @@ class _Forecast:
         jobs, draws, workers, matrix = state.jobs, state.draws, state.workers, state.eligibility.matrix
         slots, may_run = _slots_by_kind(state), matrix[:, jobs.audience[job]]
         self._slots = float(slots @ may_run)
-        # By job: the share of its slots that this one could use too.
-        self._overlap = ((slots * may_run) @ matrix / np.maximum(slots @ matrix, 1)).take(jobs.audience)
-        self._overlap *= jobs.stage == ACTIVE
-        self._overlap[job] = 1
+        self._overlap = _overlap(state, job)
 
         rows = where(census.have_started(state) & (draws.phase == OPEN))
-        self._queued = np.maximum(jobs.left - np.bincount(draws.job.take(rows), minlength=jobs.capacity), 0)
+        running = np.bincount(draws.job.take(rows), minlength=jobs.capacity)
+        self._queued = np.maximum(jobs.left - running - _out_of_reach(state, job), 0)
         self._are_able = are_sound(state) & may_run.take(workers.kind) | (workers.busy > 0) * (
             not self._slots
         )

@@ -78,6 +78,7 @@ def _status(info: WorkerInfo, **more: Any) -> WorkerStatus:
         code=info.code,
         team=info.team,
         has=info.has,
+        run_id=info.run_id,
         **more,
     )
 
@@ -89,6 +90,11 @@ def _described(
     shards, failures = (one.take(workers.account.take(rows)) for one in judge.totals())
     suspects = {(name, team_in(scope)) for name, scope in state.accounts.subject[are_suspects(state)]}
     busy, is_drained = workers.busy.take(rows), state.drains.among(rows)
+    draws, seated = state.draws, state.seated(rows)
+    begun = seated[
+        (draws.told[seated] == Happened.STARTED.value) & draws.is_busy[seated] & ~draws.is_along[seated]
+    ]
+    in_use = np.bincount(draws.worker.take(begun), minlength=workers.capacity).take(rows)
     activities: dict[Activity, Array] = {
         "left": workers.has_left.take(rows),
         "lost": ~is_live,
@@ -106,7 +112,7 @@ def _described(
         workers.info.take(rows),
         np.select(list(activities.values()), list(activities), "idle"),
         np.select(list(standings.values()), list(standings), "good"),
-        *(is_live, busy, (shards + 1e-6).astype(np.intp), failures.astype(np.intp), speeds.round(3)),
+        *(is_live, in_use, (shards + 1e-6).astype(np.intp), failures.astype(np.intp), speeds.round(3)),
         (now - workers.heard_at.take(rows)).round(1),
     )
     for info, activity, standing, live, used, scored, failed, speed, silent_s in zip(

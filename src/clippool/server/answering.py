@@ -60,6 +60,7 @@ class Compared(msgspec.Struct, frozen=True):
     finding: str
     group_findings: dict[str, str]
     metric_findings: dict[str, str]
+    metric: str = ""  # that `finding` is of, if the jobs name it
 
 
 class CompareRequest(_Question, frozen=True, kw_only=True):
@@ -68,7 +69,9 @@ class CompareRequest(_Question, frozen=True, kw_only=True):
     def of(self, jobs: list[Evaluation], _: Sequence[JobSummary]) -> Compared:
         found = compare(jobs[0], jobs[1], paired=self.paired, metrics=[self.metric] if self.metric else None)
         groups, metrics = (findings(parts, found.b) for parts in (found.by_group, found.metrics))
-        return Compared(found, found.method, found.finding(found.b), groups, metrics)
+        return Compared(
+            found, found.method, found.finding(found.b), groups, metrics, next(iter(found.metrics), "")
+        )
 
 
 Question = RankRequest | CompareRequest

@@ -115,6 +115,7 @@ class Auth:
         if caller is None:
             if credential:
                 self._check_confirmed(COMPLETE_FOR_S)
+                raise Unauthorized("this token is not one of the cluster's: it is mistyped, or was revoked")
             raise Unauthorized("send a valid token, as `Authorization: Bearer TOKEN`")
         if caller.grant and time.time() * 1000 >= caller.grant.expires_ms:
             raise Unauthorized(f"this token for job {caller.grant.job} has expired")

@@ -131,6 +131,10 @@ def _why_absent(spec: Spec, shard: int, failures: list[Failure], redone: list[Re
         where = f" on {failure.worker}" if failure.worker else ""
         cause = (failure.error.strip().splitlines() or [""])[-1]
         text += f" Attempt {failure.attempt} failed{where}: {cause}"
+    if not text and (needs := spec.needs_by_group[spec.group_index()[shard]]):
+        text = (
+            f" It needs a worker that has {' and '.join(sorted(needs))}, and none has finished or failed it."
+        )
     return bool(void), text or " No failure was recorded for it."
 
 

@@ -10,6 +10,7 @@ from clippool.model.backlog import Backlog
 from clippool.model.draws import are_sent, stamps_of_sent
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
+from clippool.model.spending import Amounts
 from clippool.model.views import Outlook, duration
 from clippool.pooling.counted import by_group_order
 from clippool.pooling.kaplan_meier import lasts
@@ -35,6 +36,7 @@ class Moment(NamedTuple):
     redone_ms: int = 0  # when shards were last redone
     failed: Failed = None
     awaited: str | None = None  # what it would still wait for, if it had every shard
+    spent: Amounts | None = None
 
 
 class Forecast(NamedTuple):
@@ -112,6 +114,13 @@ def _cannot_tell(outlook: Outlook | None, text: str) -> Forecast:
     return Forecast(None, None, outlook, text)
 
 
+def _affordable(spec: Spec, spent: Amounts, done: float) -> float:
+    """How many more shards its budget pays for, if they cost what those so far have."""
+    budget = spec.budget or {}
+    shares = (max(most / spent[unit] - 1, 0) for unit, most in budget.items() if spent.get(unit) and done)
+    return min((done * share for share in shares), default=math.inf)
+
+
 def forecast(spec: Spec, arrivals: Arrivals, now: Moment) -> Forecast:
     pace, backlog = _Pace(spec, arrivals, now), now.backlog or Backlog(0, 0)
     to_do = float(pace.to_do.sum())
@@ -153,6 +162,12 @@ def forecast(spec: Spec, arrivals: Arrivals, now: Moment) -> Forecast:
         up_to = pace.to_do[order_of(spec)].cumsum()[np.array(looks_of(spec)) - 1]
         next_look_s = queued_s + own_s * float(up_to[up_to > 0][0]) / to_do
         found, needed_s = found._replace(next_look_s=next_look_s), min(needed_s, next_look_s)
+    if (affordable := _affordable(spec, now.spent or {}, done := spec.shards - to_do)) < to_do:
+        left_s = queued_s + (own_s - backlog.tail_s) * affordable / to_do + backlog.tail_s
+        text = f"Its budget will be spent after about {done + affordable:,.0f} of its {spec.shards:,} shards."
+        look_s = found.next_look_s if (found.next_look_s or math.inf) < left_s else None
+        found = Forecast(left_s, look_s, found.outlook, f"{found.outlook_text or ''} {text}".lstrip())
+        needed_s = min(needed_s, left_s)
     if needed_s <= (has_s := max(spec.deadline_s - now.age_s, 0)):
         return found
     text = f"A result will take about {duration(needed_s)}, and the deadline is in {duration(has_s)}."

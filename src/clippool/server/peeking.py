@@ -15,8 +15,10 @@ from clippool.model.job import Result
 from clippool.model.provenance import Source
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec, key_of
+from clippool.model.spending import total_of
 from clippool.model.views import Peek
 from clippool.protocol.job import costs
+from clippool.protocol.job.notes import add_up
 from clippool.protocol.job.outcome import pool_reports
 from clippool.protocol.messages import JobState
 from clippool.protocol.reports.reruns import Failed
@@ -96,7 +98,8 @@ class Peeks:
         spec, age_s = with_deadline(found.spec, states), max(one.age_s for one in states)
         backlog = await self._backlog(spec.task, job_id) if self._backlog and spec.task else None
         redone_ms = max((one.asked_ms for one in states[0].redos), default=0)
-        now = Moment(wall_ns, age_s, backlog, redone_ms, kept.failed)
+        spent = total_of(add_up([one.note for one in states]).spent) if spec.budget else None
+        now = Moment(wall_ns, age_s, backlog, redone_ms, kept.failed, spent=spent)
         return await self._offload(partial(_peek, job_id, spec, kept.figures, now))
 
     async def _figures(self, entry: Entry) -> tuple[list[JobState], _Kept, int] | None:

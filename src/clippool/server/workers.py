@@ -21,7 +21,7 @@ def routes(scheduling: Scheduling, reducer: Reducer, access: Access, drains: Dra
         fleet = await scheduling.workers()
         listed = with_doubts(fleet.workers, reducer.state.doubts.findings.values())
         fleet = replace(fleet, workers=listed, drained=sorted(drains.names))
-        return Response(to_json(await access.workers(request.caller, fleet)))
+        return Response(to_json((await access.workers(request.caller, fleet)).with_slots()))
 
     return [
         Route("POST", "/v1/work/{name}", "report", _refuse),

@@ -56,10 +56,10 @@ function changedCard(view, { changed }) {
   return rows.length && card("Tasks that moved most", inParts(view, "changed", rows, FIRST_ROWS, draw), note);
 }
 
-function findingCards(view, { comparison, method, finding, group_findings, metric_findings }) {
+function findingCards(view, { comparison, method, metric, finding, group_findings, metric_findings }) {
   const { a, b, estimate_a, estimate_b, difference, interval, stderr } = comparison;
   return [
-    html("div", { class: "heading" }, html("h1", {}, finding), quiet(`The jobs are ${method}.`)),
+    html("div", { class: "heading" }, html("h1", {}, finding), quiet(metric && `The metric is ${metric}. `, `The jobs are ${method}.`)),
     html(
       "div",
       { class: "tiles" },

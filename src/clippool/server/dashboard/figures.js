@@ -42,7 +42,7 @@ export const leastCoverage = ({ coverage, rollout_coverage, metric_coverage = {}
 
 // The figure is the one that `min_coverage` tests: the share of rollouts with a score, for the worst metric.
 function coverageTile({ spec, result, progress, metricNames }) {
-  const { coverage, counted, rollout_coverage } = result ?? progress;
+  const { coverage, counted, rollout_coverage, partial = [] } = result ?? progress;
   const shares = [
     [metricNames[0], rollout_coverage ?? coverage],
     ...Object.entries(result?.metrics ?? {}).map(([name, one]) => [name, one.rollout_coverage]),
@@ -51,7 +51,16 @@ function coverageTile({ spec, result, progress, metricNames }) {
   const [metric, least] = shares.reduce((worst, one) => (one[1] < worst[1] ? one : worst));
   const shards = `${whole(sizeOf(counted))} of ${count(spec.shards, "shard")}`;
   const why = ` reported, but some rollouts have no score${metricNames.length > 1 ? ` for ${metric}` : ""}`;
-  return tile("Coverage", percent(least), least < coverage - 1e-9 ? shards + why : shards);
+  const more = least > coverage + 1e-9 && partial.length && `, and some rollouts of ${whole(sizeOf(partial))} more`;
+  return tile("Coverage", percent(least), [shards, least < coverage - 1e-9 && why, more]);
+}
+
+const amounts = (byUnit) => Object.entries(byUnit).map(([unit, amount]) => `${whole(Number(amount.toPrecision(6)))} ${unit}`).join(", ");
+
+function spentTile({ spec, result, progress }) {
+  const { spent, unmetered_draws } = result ?? progress;
+  const untold = unmetered_draws && `${count(unmetered_draws, "draw")} may have spent more when cut off. `;
+  return (spent || spec.budget) && tile("Spent", spent ? amounts(spent) : "Nothing", [untold, spec.budget && `The budget is ${amounts(spec.budget)}`]);
 }
 
 function redrawnTile({ redrawn = {}, age_correction }) {
@@ -62,19 +71,21 @@ function redrawnTile({ redrawn = {}, age_correction }) {
   return tile("Stand-ins", whole(causes.reduce((sum, [, own]) => sum + own, 0)), `For lost draws: ${why}${moved}`);
 }
 
-function timeLeftTile({ time_left_s, next_look_s, deadline_in_s, outlook, outlook_text }) {
-  const sooner = next_look_s && `Or ${duration(next_look_s)}, if it meets its goal at the next look. `;
-  const left = time_left_s === null ? "Unknown" : duration(time_left_s);
-  return time_left_s !== 0 && tile("Time left", left, [sooner, !outlook && outlook_text && `${outlook_text} `, `The deadline is in ${duration(deadline_in_s)}`]);
+// Looks may be far apart, so the times count down from the last.
+function timeLeftTile({ time_left_s, next_look_s, deadline_in_s, outlook, outlook_text }, at) {
+  const age_s = (Date.now() - at) / 1000;
+  const sooner = next_look_s > age_s && `Or ${duration(next_look_s - age_s)}, if it meets its goal at the next look. `;
+  const left = time_left_s === null || time_left_s < age_s ? "Unknown" : duration(time_left_s - age_s);
+  return time_left_s !== 0 && tile("Time left", left, [sooner, !outlook && outlook_text && `${outlook_text} `, `The deadline is in ${duration(deadline_in_s - age_s)}`]);
 }
 
-export function tiles(job, peek) {
+export function tiles(job, peek, peekedAt) {
   const { status, spec, result } = job;
   if (status !== "final") {
     const needs = `${percent(spec.min_coverage)} coverage`;
     const hasEnough = job.progress && leastCoverage(job.progress) >= spec.min_coverage;
     const why = status === "cancelled" ? "The job was cancelled" : hasEnough ? `It has the ${needs} it needs` : `Needs ${needs}`;
-    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), peek && timeLeftTile(peek)];
+    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), spentTile(job), peek && timeLeftTile(peek, peekedAt)];
   }
   const { estimate, stderr, interval, plain_mean, clip_bound, other_reading, interval_these_tasks: narrower } = result;
   const [first] = job.metricNames;
@@ -91,6 +102,7 @@ export function tiles(job, peek) {
     tile("Plain mean", isHuge ? short(plain_mean) : figure(plain_mean, stderr), "With no report clipped"),
     tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
     coverageTile(job),
+    spentTile(job),
   ];
 }
 
@@ -100,8 +112,9 @@ const ASSUMPTIONS = {
 };
 
 // Only doubts that add more than a standard error to the interval are worth a reader's time.
-export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {}, ...result }) {
-  const sentences = Object.keys(by_group).length ? { ...DOUBTS, ...DOUBTS_WITH_GROUPS } : DOUBTS;
+export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {}, ...result }, closedBy) {
+  const sentences = { ...DOUBTS, ...(Object.keys(by_group).length && DOUBTS_WITH_GROUPS) };
+  if (closedBy === "budget") sentences.missing = "Its budget was spent before every rollout had a score.";
   const large = doubts.filter(
     ({ below, above }, at) => Math.max(below, above) > stderr || (!at && other_reading !== null),
   );

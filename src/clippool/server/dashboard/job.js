@@ -45,8 +45,9 @@ function heading({ id, status, spec, labels, accepted_at, owner, result, progres
 }
 
 function waitingCard({ progress }, peek) {
-  if (progress?.waiting_for) return notice("Waiting", html("p", {}, withCode(progress.waiting_for)));
-  return peek?.outlook && notice(OUTLOOKS[peek.outlook], html("p", {}, peek.outlook_text));
+  const outlook = peek?.outlook && notice(OUTLOOKS[peek.outlook], html("p", {}, peek.outlook_text));
+  if (!progress?.waiting_for) return outlook;
+  return [notice("Waiting", html("p", {}, withCode(progress.waiting_for))), peek?.outlook === "late" && outlook];
 }
 
 function lookNote({ peek, at, problem }) {
@@ -195,7 +196,7 @@ export function jobPage(id) {
     return [
       metricsCard(job.result, job.metricNames),
       metricChoice(view),
-      doubtCard(figures),
+      doubtCard(figures, job.result.closed_by),
       groupsCard(view, figures),
       html(
         "div",
@@ -218,7 +219,7 @@ export function jobPage(id) {
       waitingCard(job, peek),
       job.progress && lookNote(seen),
       stopCard(job),
-      html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, peek)),
+      html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, peek, seen.at)),
     ];
     if (job.status === "final") return [top, finalParts(view)];
     const figures = job.result ? metricsCard(job.result, job.metricNames) : provisionalCards(view, peek, job.metricNames);

@@ -66,8 +66,9 @@ function workersCard(view, jobs, looks, fleet) {
 
 function jobRow(job, progress, { fleet, looks, places, unranked }, query) {
   const place = job.status === "running" && places.get(job.id);
-  const peek = progress && !progress.waiting_for ? looks.get(job.id)?.peek : null;
+  const peek = progress && looks.get(job.id)?.peek;
   const waitingFor = progress?.waiting_for ?? (peek?.outlook && peek.outlook_text);
+  const isExplained = peek?.outlook !== "late" && (progress?.waiting_for || (peek?.outlook === "waiting" && queuedBadge(place)));
   const coverage = progress ? leastCoverage(progress) : Math.min(job.coverage, job.rollout_coverage ?? 1);
   const isBound = job.status === "running" && !progress && coverage; // the list counts shards, and not scores
   const scale = scaleOf(job.interval, job.estimate);
@@ -78,7 +79,7 @@ function jobRow(job, progress, { fleet, looks, places, unranked }, query) {
     [
       badge(job.status),
       queuedBadge(place),
-      peek?.outlook && !(peek.outlook === "waiting" && queuedBadge(place)) && badge(peek.outlook, "warn"),
+      peek?.outlook && !isExplained && badge(peek.outlook, "warn"),
       placeNote(place),
       job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`),
       barredIn(fleet, job.id).length && (unranked?.[job.id] === "replaced" ? badge("replaced", "") : badge("needs a redo", "bad")),
@@ -102,7 +103,7 @@ function jobsCard(page, jobs, known, query, isFiltered) {
   const mayRank = finalsIn(page).length > 1 || page.next || query.has("cursor");
   const search = new URLSearchParams([...query].filter(([name]) => !["cursor", "status"].includes(name)));
   const none = isFiltered
-    ? quiet("None matches.")
+    ? quiet("None matches.", query.getAll("label").some((one) => / =|= /.test(one)) && " Spaces beside = count as part of a label's name or value.")
     : quiet("None yet. Start one with ", html("code", {}, "clippool submit"), ".");
   return card(
     "Jobs",
@@ -121,9 +122,11 @@ export function overviewPage(query) {
   const [looks, loadCrews] = [new Map(), crewLoader()];
 
   const loadRunning = rationed(async (view) => {
-    const running = await get(`jobs?status=running&limit=${RUNNING_JOBS_PEEKED}`).catch(() => null);
+    const running = isFiltered ? { jobs: [] } : await get(`jobs?status=running&limit=${RUNNING_JOBS_PEEKED}`).catch(() => null);
     if (!running) return false;
-    const ids = running.jobs.filter(({ coverage }) => coverage).map(({ id }) => id);
+    // Any job with a score may have suspects, and any that is listed may be late.
+    const listed = page.jobs.filter(({ status }) => status === "running");
+    const ids = [...running.jobs.filter(({ coverage }) => coverage), ...listed].map(({ id }) => id);
     for (const id of looks.keys()) if (!running.partial && !ids.includes(id)) looks.delete(id);
     for (const id of ids) if (!looks.has(id)) looks.set(id, {});
     view.redraw();
@@ -154,7 +157,7 @@ export function overviewPage(query) {
       hasHistory && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
     ]);
     view.redraw();
-    if (!isFiltered) loadRunning(view);
+    loadRunning(view);
     const asked = page.jobs.map((job) => getJob(job.id));
     const placed = getPlaces(page.jobs).catch(() => new Map());
     jobs = (await Promise.allSettled(asked)).flatMap((answer) => answer.value ?? []);

@@ -1,7 +1,7 @@
 // The fleet's load, and the jobs that wait for it.
 
-import { get } from "./api.js";
-import { badge, card, count, html, inParts, jobLink, quiet, table, warning, whole } from "./dom.js";
+import { get, getJob } from "./api.js";
+import { badge, card, count, html, inParts, jobLink, quiet, table, warning, whole, withCode } from "./dom.js";
 
 const FIRST_POOLS = 20;
 const FIRST_JOBS = 10;
@@ -12,7 +12,10 @@ const MAX_IDS_CHARS = 4000;
 export async function getQueue(known = { pools: [], jobs: [] }) {
   const queue = await get(`queue?limit=${MOST_JOBS}`).catch(() => ({ pools: [], jobs: [], partial: true }));
   const tasks = new Set(queue.pools.map(({ task }) => task));
-  if (queue.partial) queue.pools.push(...known.pools.filter(({ task }) => !tasks.has(task)));
+  for (const part of queue.partial ? ["pools", "jobs"] : []) queue[part].push(...known[part].filter(({ task }) => !tasks.has(task)));
+  queue.total_jobs = Math.max(queue.total_jobs ?? 0, queue.jobs.length);
+  const idle = queue.jobs.filter(({ task, running }) => tasks.has(task) && !running).slice(0, FIRST_JOBS);
+  await Promise.allSettled(idle.map(async (job) => (job.reason = (await getJob(job.id)).progress?.waiting_for)));
   return queue;
 }
 
@@ -40,45 +43,40 @@ const covers = (offer, pool) =>
   ["", offer.version].includes(pool.version) &&
   pool.need.split(",").every((need) => !need || offer.need.split(",").includes(need));
 
-function poolRow(pool, pools) {
-  const { task, version, need, queued, running, free_slots, total_slots } = pool;
-  const isUnserved = queued && !pools.some((offer) => covers(offer, pool));
-  const cells = [
-    [task, version && ` (${version})`],
-    need.replaceAll(",", ", "),
-    total_slots ? meter(total_slots - free_slots, total_slots) : isUnserved && badge("no worker", "warn"),
-    whole(running),
-    whole(queued),
-  ];
-  return { key: JSON.stringify([task, version, need]), cells };
+const sumOf = (pools, name) => pools.reduce((total, pool) => total + pool[name], 0);
+
+function unservedBadge({ version, need }) {
+  const wanted = [version && `of version ${version}`, need && `that has ${need.replaceAll(",", ", ")}`];
+  return badge(["no worker", ...wanted].filter(Boolean).join(" "), "warn");
 }
 
-export function loadCard(view, { pools, partial }) {
-  const sum = (name) => pools.reduce((total, pool) => total + pool[name], 0);
-  const inOrder = pools.toSorted((a, b) => b.queued - a.queued || b.running - a.running);
+export function loadCard(view, { pools, partial }, { slots, task_slots }) {
+  const tasks = [...Map.groupBy(pools, ({ task }) => task)]
+    .map(([task, own]) => ({ task, own, running: sumOf(own, "running"), queued: sumOf(own, "queued") }))
+    .sort((a, b) => b.queued - a.queued || b.running - a.running);
+  function row({ task, own, running, queued }) {
+    const unserved = own.filter((pool) => pool.queued && !own.some((offer) => covers(offer, pool)));
+    const { in_use, total } = task_slots[task] ?? {};
+    return { key: task, cells: [[task, unserved.map(unservedBadge)], total && meter(in_use, total), whole(running), whole(queued)] };
+  }
   return card(
     "Load",
     partial && warning("A task's scheduler does not answer, or has only just taken over. Its work is as last seen, or left out."),
     (pools.length || !partial) && html(
       "p",
       {},
-      `${whole(sum("total_slots") - sum("free_slots"))} of ${count(sum("total_slots"), "slot")} in use. `,
-      `${count(sum("running"), "rollout")} running, and ${whole(sum("queued"))} queued.`,
+      `${whole(slots.in_use)} of ${count(slots.total, "slot")} in use. `,
+      `${count(sumOf(pools, "running"), "rollout")} running, and ${whole(sumOf(pools, "queued"))} queued.`,
     ),
-    pools.length &&
-      inParts(view, "pools", inOrder, FIRST_POOLS, (some) =>
-        table(
-          ["Task", "Needs or has", "Slots in use", "Running", "Queued"],
-          some.map((pool) => poolRow(pool, pools)),
-        ),
-      ),
+    sumOf(Object.values(task_slots), "total") > slots.total && quiet("A worker's slots are shared among its tasks."),
+    tasks.length && inParts(view, "pools", tasks, FIRST_POOLS, (some) => table(["Task", "Slots in use", "Running", "Queued"], some.map(row))),
   );
 }
 
 export function queueCard(view, { jobs, total_jobs }) {
   const row = (job) => ({
     key: job.id,
-    cells: [[jobLink(job.id), queuedBadge(job)], job.task, job.owner, `${job.priority}`, whole(job.running), whole(job.queued)],
+    cells: [[jobLink(job.id), queuedBadge(job), job.reason && quiet(withCode(job.reason))], job.task, job.owner, `${job.priority}`, whole(job.running), whole(job.queued)],
   });
   const headings = ["Job", "Task", "Owner", "Priority", "Running", "Queued"];
   return (

@@ -4,14 +4,30 @@ import { get } from "./api.js";
 import { badge, card, count, html, idsIn, inParts, listRanges, quiet, shardLabel, sizeOf } from "./dom.js";
 import { MAX_ROWS, duration, short, table, uriLink, whole } from "./dom.js";
 import { coverageStrip } from "./plots.js";
-import { errorsCard, logsCard } from "./traces.js";
+import { errorsCard, logsCard, logsTitle } from "./traces.js";
 
 const FIRST_RANGES = 60;
 const FIRST_NAMES = 12;
 const FIRST_FAILURES = 10;
 const FIRST_ROLLOUTS = 50;
 
+function without(ranges, others) {
+  const [left, kept] = [new Set(idsIn(others)), []];
+  for (const shard of left.size ? idsIn(ranges) : []) {
+    if (left.has(shard)) continue;
+    if (kept.at(-1)?.[1] === shard - 1) kept.at(-1)[1] = shard;
+    else kept.push([shard, shard]);
+  }
+  return left.size ? kept : ranges;
+}
+
 const verbatim = (text) => html("span", { class: "verbatim" }, text);
+
+function reveal(title) {
+  const found = [...document.querySelectorAll(".card")].find(({ dataset }) => dataset.key === title);
+  found?.focus({ preventScroll: true });
+  found?.scrollIntoView();
+}
 
 // Shards as ranges, or one by one where the job names their tasks.
 function listing(view, spec, name, set, kind = "") {
@@ -111,7 +127,7 @@ export function shardsPart(id) {
       listing(view, spec, "missing", missing, result ? "missing" : "") ||
         quiet(`Every shard ${past.length ? "before the stop " : ""}has reported${short.length || partial.length ? ", but some lack scores" : ""}.`),
       listing(view, spec, "with some of their rollouts", partial),
-      listing(view, spec, "short of scores", short, "short"),
+      listing(view, spec, "short of scores", without(short, partial), "short"),
       listing(view, spec, "void since a redo", progress?.void ?? []),
       progress?.generation && quiet(`Generation ${progress.generation}: reports of redone shards must carry it.`),
       unscored && quiet(`No score came from ${count(unscored, "rollout")}.`),
@@ -123,7 +139,7 @@ export function shardsPart(id) {
     const turnTo = (shard) => (start) => show(view, [...asked], { ...starts, [shard]: start });
     return [
       shards,
-      errorsCard(spec, errors, (shard) => show(view, [shard])),
+      errorsCard(spec, errors, (shard) => show(view, [shard]).then(() => reveal(logsTitle(spec, shard)))),
       explained.map((one) => [rolloutsCard(view, spec, one), logsCard(spec, one, turnTo(one.shard))]),
       failuresCard(view, spec, failures),
     ];

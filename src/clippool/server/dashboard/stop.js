@@ -1,4 +1,4 @@
-// Where and why a job with a goal ended, and whether it carries on from earlier results.
+// Where and why a job with a goal or a budget ended, and whether it carries on from earlier results.
 
 import { count, figure, html, notice, sizeOf, span, whole } from "./dom.js";
 
@@ -11,9 +11,10 @@ const finding = (outcome, { half_width, baseline, margin }) =>
     unmet: baseline ? `there is no verdict against ${baseline}` : `the interval is wider than ±${half_width}`,
   })[outcome];
 
-export function stopCard({ spec, result }) {
+export function stopCard({ id, spec, result }) {
   const { stop, earlier_results: earlier, closed_by } = result ?? {};
   const sentences = [
+    closed_by === "budget" && ["To run the rest: ", html("code", {}, `clippool submit NEW --from ${id} --budget UNIT=MORE`)],
     stop &&
       `It ended at ${whole(closed_by === "stopped" ? stop.shards : sizeOf(result.counted))} of ${count(spec.shards, "shard")}, look ${stop.look} of ${stop.looks}: ` +
         `${finding(stop.outcome, spec.stop)}.`,
@@ -24,6 +25,6 @@ export function stopCard({ spec, result }) {
       `It carries on after ${count(earlier, "earlier result")}. The chance that one of the ${earlier + 1} ` +
         `intervals misses is up to ${Math.min(5 * (earlier + 1), 100)}%.`,
   ].filter(Boolean);
-  const title = closed_by === "stopped" ? "Stopped early" : stop ? "Goal" : "Carried on";
+  const title = closed_by === "stopped" ? "Stopped early" : closed_by === "budget" ? "Budget spent" : stop ? "Goal" : "Carried on";
   return sentences.length && notice(title, sentences.map((text) => html("p", {}, text)));
 }

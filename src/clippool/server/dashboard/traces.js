@@ -29,10 +29,13 @@ export function errorsCard(spec, errors, explain) {
     button(`Shard ${shardLabel(spec, shard)}`, () => explain(shard)),
   ];
   const declared = byCause(errors);
+  const others = errors.commonest.reduce((left, { draws }) => left - draws, errors.draws);
+  const rounding = errors.estimated ? errors.commonest.length : 0;
   return card(
     "Errors",
     quiet(`${errors.estimated ? "About " : ""}${count(errors.draws, "draw")} failed.`, declared && ` Declared scores: ${declared}.`),
     table(["Draws", "Error", "First in"], errors.commonest.map(row)),
+    others > rounding && quiet(`${errors.estimated ? "About " : ""}${whole(others)} more failed with errors that are not listed.`),
   );
 }
 
@@ -49,11 +52,13 @@ function drawPart({ rollout, attempt, worker, cause, declared, seconds, uri, err
   );
 }
 
+export const logsTitle = (spec, shard) => `Failed draws of shard ${shardLabel(spec, shard)}`;
+
 // `turnTo` shows the page that has this `start`.
 export function logsCard(spec, { shard, logs, start }, turnTo) {
   if (!(logs?.draws.length || logs?.next || start)) return null;
   return card(
-    `Failed draws of shard ${shardLabel(spec, shard)}`,
+    logsTitle(spec, shard),
     logs.draws.length ? logs.draws.map(drawPart) : quiet("None among these rollouts."),
     html(
       "div",

@@ -46,7 +46,7 @@ export async function getWorkers(known) {
   return fleet;
 }
 
-function row(view, worker) {
+function row(view, worker, isPartial) {
   const { name, task, task_version, live, slots, busy_slots, activity, has, shards, failures, speed, reason, closed_jobs } = worker;
   const key = `${name} ${task ?? ""} ${worker.team ?? ""}`;
   const jobs = inParts(view, key, closed_jobs, FIRST_JOBS, (ids) => html("span", { class: "names" }, ids.map(jobLink)));
@@ -55,7 +55,7 @@ function row(view, worker) {
     standingBadge(worker),
     activity && badge(activity, ACTIVITIES[activity]),
     [task, task_version && ` (${task_version})`, has.length && quiet(`has ${has.join(", ")}`)],
-    live ? meter(busy_slots, slots) : task || worker.standing !== "doubted" ? "gone" : "",
+    live ? meter(busy_slots, slots) : task || worker.standing !== "doubted" ? (isPartial ? "unknown" : "gone") : "",
     whole(shards),
     whole(failures),
     speed === null ? "" : `${short(speed, 2)}×`,
@@ -87,7 +87,7 @@ export function workersPage() {
   let fleet, queue;
   const headings = ["Worker", "Standing", "Now", "Task", "Slots in use", "Shards", "Failures", "Speed", "Why"];
   const draw = (view) => [
-    queue && [loadCard(view, queue), queueCard(view, queue)],
+    queue && [loadCard(view, queue, fleet), queueCard(view, queue)],
     fleet && goneCard(view, fleet),
     fleet &&
       card(
@@ -102,7 +102,7 @@ export function workersPage() {
           inParts(view, "workers", fleet.workers, FIRST_ROWS, (some) =>
             table(
               headings,
-              some.map((one) => row(view, one)),
+              some.map((one) => row(view, one, fleet.partial)),
             ),
           ),
       ),
