@@ -1,6 +1,6 @@
 # A block keeps the declared scores of a spoilt process
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0.
 
 ## How it showed
 
@@ -11,4 +11,6 @@ With 2,000,000, which need no blocks, they gave six. Such frequent faults make a
 
 `Block.hear` adds the declared score as soon as a rollout fails. `Crew._judge` later turns the suspects' ends into losses, but by then `ShardCrew` no longer knows their blocks. A single draw's end is kept back for just that.
 
-[A test](../tests/known_issues/test_summed_rows.py) is expected to fail.
+## The fix
+
+A block's end is kept back with its failures, and the block is lost if one of them is. [The decision on experiments](6408-an-experiment-before-declared-scores.md) has the rest, and the test.

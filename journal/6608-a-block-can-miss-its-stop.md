@@ -1,6 +1,6 @@
 # A block can miss its stop
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0. Its script is `record-block-runs-on-after-cancel`.
 
 ## How it showed
 
@@ -10,4 +10,6 @@ A real worker of 100 slots ran five jobs of blocks in turn, whose rollouts took 
 
 `ShardCrew.stop` gives its verdict only to the block's present rollout. If that had just ended, unheard, `Crew._on_end` takes its score, and `Block.hear` goes on to the block's end. The leader orders a stop only once.
 
-[A test](../tests/known_issues/test_stopped_blocks.py) is expected to fail.
+## The fix
+
+The block itself gets the verdict too. The test is in `tests/scheduler/test_spoilt_processes.py`.

@@ -90,6 +90,7 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
         own_events = events.take(at.take(kept))
         draws.most_age[rows.take(kept)] = np.maximum(own_events["seconds"], LEAST_AGE_S)
         draws.cause[rows.take(kept)] = own_events["cause"]
+        draws.retry_s[rows.take(kept)] = np.fmax(own_events["retry_s"], 0)
 
     ends = where((kind > STARTED) & (told <= STARTED))
     ends = grouped(ends, rows.take(ends))
@@ -101,8 +102,7 @@ def _hear_events(state: State, frames: Frames, worker: Array) -> tuple[Array, Ar
     if len(brief := where(draws.told.take(rows) == 0)):
         draws.began[rows[brief]] = frames.heads["clock_s"][frames.frame[at[brief]]] - events["seconds"][brief]
     draws.told[rows], draws.age[rows], draws.cause[rows] = kind, events["seconds"], events["cause"]
-    if events["retry_s"].any():
-        draws.retry_s[rows] = np.fmin(np.fmax(events["retry_s"], 0), MAX_RETRY_S)
+    draws.retry_s[rows] = np.fmin(np.fmax(events["retry_s"], 0), MAX_RETRY_S)
     draws.uri_bytes[rows], draws.is_along[rows] = events["uri_bytes"], frames.is_along.take(at)
     draws.scores[rows] = cut_objects(frames.data, frames.scores_at.take(at), frames.score_bytes.take(at))
     draws.text[rows] = cut_objects(frames.data, frames.text_at.take(at), frames.text_bytes.take(at))

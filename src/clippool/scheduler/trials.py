@@ -1,12 +1,14 @@
 """A *trial* is a draw that is marked before it starts, and never counts. So it needs no row in the table.
 
 A slow or failing worker gets one at a time, until it shows itself sound. So does a job in an outage,
-and a worker in each job that it fails.
+and a worker in each job that it fails. A worker may also ask for one, to test a process whose failures it
+keeps back.
 """
 
 import numpy as np
 
 from clippool.model.causes import Cause
+from clippool.model.limits import MAX_DEADLINE_S
 from clippool.scheduler import ending, limits, loads, placing, retries, slow
 from clippool.scheduler.affinity import TENURE
 from clippool.scheduler.columns import Array, where
@@ -39,10 +41,32 @@ def review(state: State, now: float) -> None:
     retries.end_streaks(state, rows[has_outlived], now)
     # One that nothing waits for any more only costs money.
     is_awaited = jobs.is_out[job] | workers.is_failing[worker] | state.strikes.have_streaks(worker, job)
+    is_awaited |= np.isin(worker, draws.worker[kept := _kept_back(state)])
     is_long |= ~is_awaited & (workers.slowness[worker] == 1)
     draws.phase[rows[is_long]] = ENDED
     draws.owe(rows[is_long], Do.STOP)
     _begin(state, rows[~is_long], now)
+    _answer(state, kept.compress(draws.retry_s.take(kept) > 0), now)
+
+
+def _kept_back(state: State) -> Array:
+    draws = state.draws
+    rows = where(draws.most_age < MAX_DEADLINE_S)
+    return rows[draws.is_busy[rows] & (draws.told[rows] == Happened.STARTED.value)]
+
+
+def _answer(state: State, asking: Array, now: float) -> None:
+    """One trial for each process. It takes the place of one of these draws, which run no more."""
+    draws, jobs = state.draws, state.jobs
+    asks = {(draws.worker.item(row), draws.retry_s.item(row)): draws.job.item(row) for row in asking.tolist()}
+    for (worker, process), job in list(asks.items())[:MAX_TRIALS]:
+        jobs.busy[job] -= 1
+        has_room = limits.room(state)[job] and jobs.left[job] > 0 and not jobs.is_replay[job]
+        jobs.busy[job] += 1
+        is_able = are_present(state)[worker] and placing.are_held(state, worker, job)
+        if has_room and is_able and state.eligibility.matrix[state.workers.kind[worker], jobs.audience[job]]:
+            draws.retry_s[asking[(draws.worker[asking] == worker) & (draws.retry_s[asking] == process)]] = 0
+            _grant(state, job, worker, now)
 
 
 def _begin(state: State, rows: Array, now: float) -> None:

@@ -10,8 +10,6 @@ import signal
 from collections.abc import Callable
 from random import Random
 
-from msgspec.structs import replace
-
 from clippool.model.causes import Cause
 from clippool.model.errors import Invalid
 from clippool.wire.fleet import Happened
@@ -35,11 +33,10 @@ from clippool.worker.messages import (
     Started,
     failed_load,
 )
-from clippool.worker.streaks import MIN_PROBES
+from clippool.worker.streaks import Streaks
 from clippool.worker.traces import overran, trace_of
 
 DOUBT_S = 5.0  # in place of SIGNAL_S, if a subprocess is seen to have been ended by another's signal
-PROBE_S = 2.0  # for which a new kind of error is kept back, in case its process proves spoilt
 FROZEN_S = 3.0  # for which a process must be seen to be frozen before it is killed
 KEPT_APART_S = 2.0
 
@@ -55,8 +52,9 @@ class Crew:
     def __init__(
         self, processes: int, concurrency: int, on_change: Callable[[Draw], None], random: Random
     ) -> None:
-        self._on_change, harmless, ids = on_change, set[str](), itertools.count(1)
-        self._lanes = [Lane(concurrency, ids, harmless) for _ in range(processes)]
+        self._on_change, ids = on_change, itertools.count(1)
+        self._streaks = Streaks(concurrency, self._keep_back, on_change)
+        self._lanes = [Lane(concurrency, ids) for _ in range(processes)]
         self.processes: dict[int, Process] = {}
         self.unplaced: dict[int, Draw] = {}
         self.first_load: Loaded | None = None
@@ -83,6 +81,7 @@ class Crew:
             self._give_up(draw, now)
         out: list[Spawn | Tell | Kill] = [Kill(process.id) for process in self._kills]
         self._kills.clear()
+        self._streaks.find_spoilt()
         waiting = []
         if self.has_affinities:
             switching.end_unwanted_loads(self.processes.values(), now)
@@ -92,9 +91,7 @@ class Crew:
                 self.processes[process.id] = process
                 sources = self.first_load.sources if self.first_load else {}
                 out.append(Kill(process.id) if process.is_killed else Spawn(process.id, sources))
-        for process in self.processes.values():
-            if process.streak.suspects:
-                self._await_probes(process, now)
+        self._streaks.review(now, self.is_leaving)
         if open := [process for process in self.processes.values() if process.is_open]:
             if len(self.unplaced) > len(waiting):
                 self._deal(open, waiting, now)
@@ -113,6 +110,9 @@ class Crew:
             for draw in draws:
                 open[0].give(draw)
             return
+        for process in self._streaks.askers.intersection(open):
+            if draws:
+                process.give(draws.pop())
         heap = sorted((-process.room, place) for place, process in enumerate(open))
         for draw in sorted(draws, key=lambda draw: -draw.grant.urgency):
             load, place = heap[0]
@@ -160,8 +160,6 @@ class Crew:
                 if draw := process.waiting.pop(event.id, None):
                     process.running[event.id], draw.started_at = draw, event.at
                     process.recalled.discard(event.id)
-                    if process.streak.wanted:
-                        process.streak.note_start(draw)
                     self._on_change(draw)
             elif type(event) is Ended:
                 self._on_end(process, event, now)
@@ -233,30 +231,12 @@ class Crew:
         self._on_change(draw)
 
     def _judge(self, process: Process, draw: Draw, now: float) -> None:
-        streak, end = process.streak, draw.end
-        if not end or end.kind is _SCORED:
-            streak.note_score(draw)
+        if not (end := draw.end) or end.kind is _SCORED:
+            self._streaks.note_score(process, draw, now)
             if self._has_crashed:
                 self._crashes.note_score(draw.brief.id)
-        elif not end.signature:
-            streak.note_other_end(draw)
-        elif streak.note_failure(draw, end.signature, end.at):
-            process.spoilt = process.spoilt or f"one rollout after another fails with {end.signature}"
-            process.lane.spoilt_by = end.signature
-            while streak.suspects and streak.may_blame(end.signature):
-                one = streak.suspects.pop()
-                if one.end and one.end.signature == end.signature and one.seconds is None:
-                    one.end, one.tell_at = replace(one.end, kind=_LOST), now
-                    self._on_change(one)
-        elif draw.brief.on_error and streak.suspects and streak.may_blame(end.signature):
-            self._keep_back(draw, end.at + PROBE_S)
-
-    def _await_probes(self, process: Process, now: float) -> None:
-        """In a spoilt process, each probe would take about as long to fail as these did."""
-        for draw in process.streak.awaiting_probes():
-            if draw.end and draw.brief.on_error and now < draw.tell_at:
-                took_s = draw.end.at - (draw.started_at or now)
-                self._keep_back(draw, min(now, draw.end.at + MIN_PROBES * took_s) + PROBE_S)
+        elif end.signature:
+            self._streaks.note_failure(process, draw, end.signature, end.at, now)
 
     def _keep_back(self, draw: Draw, until: float) -> None:
         draw.tell_at = max(draw.tell_at, until)

@@ -37,10 +37,12 @@ class Draw:
     uri = ""
     start_told_in = hold_told_in = 0  # sessions
     tell_at = -math.inf  # until then, its end is kept back
+    asks_for = 0  # meanwhile, the process that wants a trial to judge it by
     length_s: float | None = None  # once a frame has told of its end, or has said that it keeps that back
     seconds: float | None = None  # its length, once its end has been told
     is_hurried = is_recalled = False
     call: "Draw | None" = None  # of a shard function, or of a block. Only that is given to a process
+    culprit: "Draw | None" = None  # of such a call: the draw in a seat that bears its failure
     along = 0  # `ALONG`, if it runs together with an earlier draw of that call
 
     def __init__(self, grant: Grant, brief: Brief, task: str, session: int, seat: int) -> None:

@@ -14,7 +14,6 @@ from typing import NamedTuple
 from clippool.wire.fleet import Brief
 from clippool.worker.draw import Draw
 from clippool.worker.messages import Orders
-from clippool.worker.streaks import Streak
 
 FIRST_WAIT_S, MAX_RELOAD_S, MAX_REPLACE_S = 1.0, 30.0, 600.0
 MAX_RETIRED = 2  # of a lane at once, since each may hold much memory
@@ -42,8 +41,8 @@ class Kill(NamedTuple):
 
 
 class Process:
-    def __init__(self, id: int, lane: "Lane", streak: Streak) -> None:
-        self.id, self.lane, self.streak = id, lane, streak
+    def __init__(self, id: int, lane: "Lane") -> None:
+        self.id, self.lane = id, lane
         self.waiting: dict[int, Draw] = {}
         self.running: dict[int, Draw] = {}
         self.recalled: set[int] = set()  # those of `waiting` that it has been asked to give back
@@ -106,9 +105,8 @@ class Process:
 
 
 class Lane:
-    def __init__(self, concurrency: int, ids: Iterator[int], harmless: set[str]) -> None:
-        self._concurrency, self._ids, self._harmless = concurrency, ids, harmless
-        self.spoilt_by = ""  # the signature of the error for which its process is replaced
+    def __init__(self, concurrency: int, ids: Iterator[int]) -> None:
+        self._concurrency, self._ids = concurrency, ids
         self.processes: list[Process] = []  # only the last may be open
         self.is_switching = False  # to a new process, for which its grants wait
         self.wake_at = -math.inf
@@ -144,8 +142,7 @@ class Lane:
             if now < self._spawn_at:
                 self.wake_at = self._spawn_at
             else:
-                streak = Streak(self._concurrency, self._harmless, self.spoilt_by)
-                self.processes.append(Process(next(self._ids), self, streak))
+                self.processes.append(Process(next(self._ids), self))
                 yield self.processes[-1]
 
     def _retire(self, process: Process, now: float) -> None:

@@ -75,7 +75,7 @@ class ShardCrew(Crew):
         self._extend(call)
 
     def _go_on(self, block: Block, refusal: Ended | None = None) -> None:
-        self._blocks[draw := block.next_draw(next(self._ids))] = block
+        self._blocks[draw := block.next_draw(next(self._ids))], draw.culprit = block, block.seated
         if refusal:
             self._resting[draw] = refusal.at + max(refusal.retry_s, MIN_REST_S)
         else:
@@ -90,6 +90,8 @@ class ShardCrew(Crew):
         seated, block.seated.process = block.seated, draw.process
         if draw.end:
             del self._blocks[draw]
+            if seated.started_at is None:  # it is denied
+                seated.verdict = None
             if not (end := block.hear(draw.end)):
                 return self._go_on(block, draw.end if draw.end.kind is Happened.HANDED_BACK else None)
             seated.end = end
@@ -115,6 +117,8 @@ class ShardCrew(Crew):
             super().stop(draw, now, end)
         elif not draw.end:
             self._end_rest(call)
+            if call in self._blocks:  # its present rollout may just have ended
+                draw.verdict = end or draw.verdict or Ended(draw.grant.id, now, Happened.STOPPED)
             super().stop(call, now, end or draw.verdict)
 
     def hurry(self, draw: Draw) -> None:
@@ -177,7 +181,7 @@ class ShardCrew(Crew):
                 call.hear(event)
                 self._extend(call)
                 if isinstance(event, Gave):
-                    process.streak.note_score(call)
+                    self._streaks.note_score(process, call, now)
                 elif event.step is Step.LOADING:
                     self._patience.note_start(call.brief.id, now)
                     self._loads.append(call)
@@ -201,18 +205,20 @@ class ShardCrew(Crew):
 
     def _keep_back(self, draw: Draw, until: float) -> None:
         super()._keep_back(draw, until)
-        if isinstance(draw, ShardCall) and draw.culprit:
-            draw.culprit.tell_at = draw.tell_at
+        if draw.culprit:
+            draw.culprit.tell_at = max(draw.culprit.tell_at, until)
 
     def _pass_on(self, draw: Draw) -> None:
         if draw in self._blocks:
             self._hear_block(draw)
+        elif (end := draw.end) and (culprit := draw.culprit):  # its process has been found spoilt
+            if not culprit.end:  # a block, which has counted that declared score
+                culprit.verdict = culprit.verdict or replace(end, at=draw.tell_at)
+            elif culprit.end.kind in (Happened.FAILED, Happened.SCORED) and culprit.seconds is None:
+                culprit.end, culprit.tell_at = replace(end, at=culprit.end.at), draw.tell_at
+                self._note(culprit)
         elif not isinstance(draw, ShardCall):
             self._note(draw)
-        elif (end := draw.end) and (culprit := draw.culprit):  # its process has been found spoilt
-            if culprit.end and culprit.end.kind is Happened.FAILED and culprit.seconds is None:
-                culprit.end, culprit.tell_at = end, draw.tell_at
-                self._note(culprit)
         elif end and end.kind is Happened.SCORED:
             draw.finish(end)
         elif end:

@@ -180,7 +180,8 @@ class Uplink:
                 if draw.hold_told_in != self.session:
                     is_own = end.kind is Happened.FAILED and not end.is_doubtful
                     cause = end.cause if is_own else Cause.PREEMPTED
-                    starts.append(_pack_event(seat, draw.length_s, 0, 0, 0, 0, _STARTED + draw.along, cause))
+                    kind = _STARTED + draw.along
+                    starts.append(_pack_event(seat, draw.length_s, draw.asks_for, 0, 0, 0, kind, cause))
                     draw.hold_told_in = self.session
                 later[seat], slots = draw, slots and min(slots + (not draw.call), MAX_SLOTS)
                 self.urgent_at = min(self.urgent_at, draw.tell_at if draw.is_hurried else math.inf)

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.worker.parts.rig import rig_of
-from tests.worker.parts.test_neighbours import ANY
+from tests.worker.parts.test_neighbours import ANY, PLAIN
 
 pytestmark = pytest.mark.integration
 
@@ -68,3 +68,12 @@ async def test_what_a_rollout_has_left_running_spends_for_no_other_job(start):
         await rig.ended(rig.add(params=start))
         await rig.ended(rig.add(params="open('go', 'w'); await until('paid')"))
         assert 2 not in rig.leader.spent
+
+
+@pytest.mark.parametrize("has_neighbour", [False, True])
+async def test_a_load_spends_for_the_job_that_needs_it(has_neighbour):
+    source = "plain = clippool.loads(lambda _: pay('load'))(plain)"
+    async with rig_of(ANY + POOLS + source, tasks=PLAIN) as rig:
+        others = await rig.started(rig.add(int(has_neighbour), params="wait('go')"))
+        await rig.ended(others + rig.add(params="open('go', 'w')", affinity="step-1"))
+        assert rig.leader.spent == {2: {"load": 1}}

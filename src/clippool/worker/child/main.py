@@ -46,11 +46,11 @@ _exit = os._exit
 class _Listener:
     """When the worker goes, even by SIGKILL, the rollouts clean up and all that this process started ends."""
 
-    def __init__(self, parent: socket.socket) -> None:
+    def __init__(self, parent: socket.socket, till: Till) -> None:
         self._parent, self._unread = parent, bytearray()
         self._woken, self._waker = socket.socketpair()
         self.slots: Slots | None = None
-        self.till = Till()
+        self.till = till
 
     def wake(self) -> None:
         with contextlib.suppress(OSError):
@@ -113,7 +113,8 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     for file in files:
         os.set_inheritable(file, False)
     parent = socket.socket(fileno=files[0])
-    journal, board, listener = Journal(files[1], parent), board_in(files[2]), _Listener(parent)
+    journal, board = Journal(files[1], parent), board_in(files[2])
+    listener = _Listener(parent, Till(journal))
     board[PID] = os.getpid()
     while (first := listener.read_lines()) == b"":
         pass

@@ -13,6 +13,7 @@ import msgspec
 
 from clippool.model.spend import ADDRESS, socket_address
 from clippool.model.spending import Reading
+from clippool.worker.child.journal import Journal
 from clippool.worker.child.run import Run
 from clippool.worker.messages import Spent
 
@@ -22,7 +23,8 @@ _decode = msgspec.json.Decoder(tuple[str, int, int, int, int, Reading]).decode
 class Till:
     """Make only one. Each message has its job if that is known, and says where its sender was started."""
 
-    def __init__(self) -> None:
+    def __init__(self, journal: Journal) -> None:
+        self._journal = journal
         self.loading = 0  # the job for which the process is loading
         self._secret, name = secrets.token_hex(16), f"clippool-{secrets.token_hex(8)}"
         place = f"@{name}" if sys.platform == "linux" else os.path.join(tempfile.gettempdir(), name)
@@ -42,7 +44,7 @@ class Till:
                 with suppress(msgspec.DecodeError):
                     secret, job, group, draw, origin, amounts = _decode(data)
                     if secrets.compare_digest(secret.encode(), self._secret.encode()):
-                        self._charge(job or self._job_of(runs, group, draw, origin), amounts, runs)
+                        self._charge(job or self._job_of(runs, group, draw, origin), amounts)
 
     def _job_of(self, runs: Collection[Run], group: int, draw: int, origin: int) -> int:
         """That of the running draw that started the sender, or else the only one that it can be, or 0."""
@@ -52,9 +54,9 @@ class Till:
         }
         return jobs.pop() if len(jobs) == 1 else 0
 
-    def _charge(self, job: int, amounts: Reading, runs: Collection[Run]) -> None:
-        if job and runs:
-            next(iter(runs)).journal.write(Spent(job, amounts))
+    def _charge(self, job: int, amounts: Reading) -> None:
+        if job:
+            self._journal.write(Spent(job, amounts))
         elif not self._has_warned:
             self._has_warned = True
             why = "it came from a thread or process that no running rollout is known to have started"
