@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.passes import parts_of, sum_by
+from clippool.pooling.passes import parts_of, ranked, sum_by
 from clippool.pooling.reports import ALONE, TINY, Z_975, Floats, Ints, Mask, count, numbered, total
 from clippool.pooling.sampling_error import Reading
 
@@ -38,7 +38,7 @@ class Parts(NamedTuple):
     inside: Floats  # that share, times the part's mean less its shard's
 
     def only(self, kept: Mask) -> "Parts":
-        return Parts._make(own.compress(kept) for own in self)
+        return self if count(kept) == len(kept) else Parts._make(own.compress(kept) for own in self)
 
     def of_shards(self, shards: Ints, among: int) -> "Parts":
         place = np.full(among, -1)
@@ -87,8 +87,10 @@ class _Cells:
     def __init__(self, parts: Parts, worker: Ints, group: Ints, weights: Floats, scores: Floats) -> None:
         of_group = np.bincount(group, weights) + TINY
         apart = scores - (np.bincount(group, weights * scores) / of_group).take(group)
-        weight, group = weights.take(parts.shard), group.take(parts.shard)
-        cell = numbered(group * (int(worker.max()) + 1) + worker) if len(of_group) > 1 else worker
+        weight, cell = weights.take(parts.shard), worker
+        group = group.take(parts.shard) if len(of_group) > 1 else 0 * worker
+        if len(of_group) > 1:
+            cell = numbered(group * (int(worker.max()) + 1) + worker)
         self.weight = np.bincount(cell, weight * parts.share)
         self.pull = np.bincount(cell, weight * (parts.share * apart.take(parts.shard) + parts.inside))
         self.group, self.worker = np.empty((2, len(self.weight)), np.int64)
@@ -107,7 +109,7 @@ def moves_of(
     parts = parts.only((parts.worker != 0) & (weights.take(parts.shard) > 0))
     if not len(parts.shard):
         return Moves(parts.shard, parts.worker, parts.share, parts.share), parts.worker
-    keys, worker = np.unique(parts.worker, return_inverse=True)
+    keys, worker = ranked(parts.worker)
     stratum = 0 * group if stratum is None else stratum
     cells = merged = _Cells(parts, worker, group, weights, scores)
     if groups > 1 and count(is_sole := cells.share > 1 - 1e-9):  # such groups can only be set side by side
@@ -203,4 +205,5 @@ def _parts_of(fit: Fit) -> Parts:
     ran, in_all = (np.bincount(report, own).take(report) for own in (sizes * is_kept, sums))
     share = sizes / (ran := np.maximum(ran, 1))
     parts = Parts(report, shared.rollouts.runners.keys.take(runner), share, (sums - share * in_all) / ran)
-    return Parts._make(map(np.concatenate, zip(whole, parts.only(is_kept), strict=True)))
+    parts = parts.only(is_kept)
+    return Parts._make(map(np.concatenate, zip(whole, parts, strict=True))) if len(at) else parts
