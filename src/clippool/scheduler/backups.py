@@ -132,6 +132,9 @@ def settle(state: State, now: float) -> None:
     families.has_news[:], families.wanted[is_heard], families.purpose[is_recalled] = False, 0, 0
     is_needless = (number > families.best[family]) | is_heard[family] & (number > families.first[family])
     is_overtaken = is_decided[family] & ~is_needless
+    if state.has_shard_workers:
+        is_joined = _may_have_joined(state, rows, is_needless)
+        families.has_news[family[is_joined]], is_needless = True, is_needless & ~is_joined
     if state.runs.count:  # a stop ends the whole call, so it waits until none of that is needed
         run, is_stopped = draws.run[rows], is_needless | is_overtaken
         needed = state.runs.open - totals(run, is_stopped, state.runs.capacity)
@@ -151,6 +154,23 @@ def settle(state: State, now: float) -> None:
     np.add.at(state.workers.owed_firsts, draws.worker[outrun], 1 / (jobs.copies[draws.job[outrun]] - 1))
     _stop(state, rows[is_needless], Cause.PREEMPTED, now)
     _stop(state, rows[is_overtaken], Cause.OVERDUE, now)
+
+
+def _may_have_joined(state: State, rows: Array, which: Array) -> Array:
+    """Whether each of these waits in the call of another run of its shard, which its stop would end."""
+    draws, worker = state.draws, state.draws.worker[rows]
+    which = which & (draws.told[rows] == 0) & (draws.owed[rows] == 0) & state.workers.is_stepwise[worker]
+    if len(at := where(which & ~draws.is_follower[rows])):
+        others = where((draws.phase == OPEN) & np.isin(draws.worker, worker[at]))
+        others = np.setdiff1d(others, rows[which], assume_unique=True)
+        calls = set(_calls_of(state, others))
+        at = at[[one in calls for one in _calls_of(state, rows[at])]]
+    return np.isin(np.arange(len(rows)), at)
+
+
+def _calls_of(state: State, rows: Array) -> list[tuple[int, int]]:
+    shards = runs.shard_keys(state, state.draws.job[rows], state.draws.rollout[rows])
+    return list(zip(state.draws.worker[rows].tolist(), shards.tolist(), strict=True))
 
 
 def _stop(state: State, rows: Array, cause: Cause, now: float) -> None:
