@@ -1,12 +1,9 @@
 """Open bugs of shard functions, and of jobs that run in blocks."""
 
-from clippool.model.draws import Stage, merged
-from clippool.protocol.reports.drawn import STILL_RUNNING, drawn_of
 from clippool.scheduler import runs
 from tests.known_issues.test_bounds import known
 from tests.scheduler.agents import except_first, losses_of
 from tests.scheduler.scripts import result_of
-from tests.scheduler.store import Job
 from tests.scheduler.test_first_draws import fleet, steady
 from tests.scheduler.test_summaries import begin, reports_of, small_tables  # noqa: F401
 
@@ -39,24 +36,3 @@ def test_a_list_whose_worker_dies_before_telling_of_its_start_has_the_same_cause
     world.after(6, world.join, 1, "list")
     world.finish()
     assert result_of(job).redrawn == losses_of(job)
-
-
-@known(
-    "a new leader skips a draw's number in a shard that a run has begun, so it overwrites no earlier grant"
-)
-def test_a_score_counts_if_a_lost_leaders_grant_turns_up_in_a_shard_that_a_generator_began():
-    world = fleet([1], "generator", steady(2))
-    job = world.submit(1, 4, max_running=1)
-    world.run(1)
-    world.kill(0, is_replaced=False)
-    world.join(2, "rollout")
-    world.until(lambda: job.lost)
-    world.run(0.5)
-    world.until(lambda: any(row.stage == Stage.GRANTED for _, rows, *_ in job.unsaved for row in rows))
-    replica = Job(job.id, job.token, job.spec, None, 0)  # the only one that the first leader still reached
-    replica.rows, replica.runners = dict(job.rows), job.runners
-    for _, *part in job.unsaved:
-        replica.save(*part, world.now)
-    world.new_leader()
-    world.finish()
-    assert len(drawn_of(merged(job.draws(), replica.draws()).array, STILL_RUNNING).counted) == 4

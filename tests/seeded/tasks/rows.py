@@ -7,7 +7,7 @@ from clippool.model.causes import Cause
 from clippool.model.censoring import MIN_AGE_S
 from clippool.model.draws import Stage
 from clippool.wire.fleet import Happened
-from clippool.worker.crew import PROBE_S
+from clippool.worker.streaks import PROBE_S
 from tests.seeded.story import require
 
 SLACK_S = 1e-4  # for float32
