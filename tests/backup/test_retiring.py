@@ -23,7 +23,8 @@ from clippool.protocol.job.outcome import Sealed, conclude
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.reports.reruns import pack_failed
 from clippool.protocol.reports.values import Entry, RedoDecision
-from clippool.server.changes import Change, Cursor, Surveyed
+from clippool.server.changes import Cursor, Surveyed
+from clippool.server.confirming import SavedChange
 from clippool.storage.encoding import CheckedJob, PackedJob, pack_reports
 from tests.backup.test_series import add_job
 from tests.backup.test_writers import REPLICAS
@@ -73,7 +74,7 @@ class Cluster:
 
     def save_open(self, shards, entry=ENTRY, redos=(), failed=()):
         every, note = scored(shards), Note(failed=pack_failed(np.isin(np.arange(9), failed)))
-        self.open = Change(Cursor(KEY, entry.nonce), entry, [every], list(redos), note)
+        self.open = SavedChange(Cursor(KEY, entry.nonce), entry, [every], list(redos), note)
         self.rounds()
         self.open = None
 

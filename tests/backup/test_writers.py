@@ -26,7 +26,8 @@ from clippool.protocol.job.amendments import Amendments
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.reports.values import RedoDecision, Reports
 from clippool.server import changes
-from clippool.server.changes import Change, Cursor, Survey, Surveyed
+from clippool.server.changes import Cursor, Survey, Surveyed
+from clippool.server.confirming import SavedChange
 from clippool.storage.encoding import unpack_reports
 from tests.backup.test_changes import ENTRY
 from tests.backup.test_series import add_job, jobs_in
@@ -55,7 +56,7 @@ class Replicas:
         rows["values"][:, 0, 2] = 20
         reports = [Reports(rows.tobytes(), every.names)]
         return [
-            Change(Cursor(one.key, ENTRY.nonce), ENTRY, reports, self.redos, self.note)
+            SavedChange(Cursor(one.key, ENTRY.nonce), ENTRY, reports, self.redos, self.note)
             for one in request.cursors
         ]
 

@@ -187,6 +187,18 @@ class Adopt(Message, tag=146):
     tables: list[ReadTable]
 
 
+class HasDraws(Message, tag=147):
+    """Answered by `Written` if the replica holds these rows in that table, or has adopted a later one.
+
+    Else by `Nothing`, or `Decide` if the job is closed.
+    """
+
+    version: int
+    key: int
+    adopted: int
+    rows: bytes  # as DRAW. A later stage will do
+
+
 class GetDraws(Message, tag=144):
     """From a leader of release 0.16, in a rolling upgrade. Answered by `GotDraws`, or `Nothing`."""
 
@@ -642,7 +654,7 @@ Sent = (
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
     | WithBlob | GetPiece | Piece | Fenced | Coming | Drain | Drained | Letters
-    | Write | Written | Claim | Claimed | Adopt | GetDraws | GotDraws
+    | Write | Written | Claim | Claimed | Adopt | HasDraws | GetDraws | GotDraws
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder(enc_hook=as_dict).encode

@@ -34,6 +34,7 @@ from clippool.reducer.jobs import owner_of, place_of
 from clippool.reducer.process import Reducer
 from clippool.server import changes
 from clippool.server.changes import ExportOpen, ListRecords, Survey
+from clippool.server.confirming import export_saved
 from clippool.server.open_jobs import AddLate, GiveDraws, MergeOpen, add_late, give_draws, merge_open
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (
@@ -199,7 +200,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
         if isinstance(request, ListRecords):
             return await changes.list_records(reducer, request)
         if isinstance(request, ExportOpen):
-            return await changes.export_open(reducer, request)
+            return await export_saved(reducer, request)
         if isinstance(request, MergeOpen):
             return await merge_open(reducer, request)
         if isinstance(request, GiveDraws):

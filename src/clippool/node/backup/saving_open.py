@@ -33,6 +33,7 @@ from clippool.protocol.placement.partitions import partition_of
 from clippool.protocol.reports.singles import padded
 from clippool.protocol.reports.values import Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
+from clippool.server.confirming import SavedChange
 from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.index import Keys, row_hashes
 
@@ -130,6 +131,7 @@ class OpenSaver:
         self._unsaved: list[Piece] = []
         self._damaged: set[str] = set()
         self._listed: set[int] = set()  # the jobs that were open in the last round
+        self._unconfirmed: set[int] = set()  # the jobs some of whose draws a replica kept back in this round
         self.has_waiting = False  # whether `save` left any job for the next round
         # The jobs that their results will cover, unless a disk goes back in time. Its user clears them.
         self.covered: set[Identity] = set()
@@ -160,6 +162,10 @@ class OpenSaver:
             for name, some in wanted.items():
                 await self._copy_from(reach, name, some, at_ms)
         await self._flush()
+        self.has_waiting |= bool(self._unconfirmed)
+        for key in self._unconfirmed & self._jobs.keys():
+            self._jobs[key].versions.clear()
+        self._unconfirmed.clear()
         self.covered.update((key, job.nonce or 0) for key, job in self._jobs.items() if key not in had)
 
     def keep_all(self, at_ms: int, have_results: HaveResults) -> None:
@@ -258,7 +264,9 @@ class OpenSaver:
                 for key in keys[:PAGE_JOBS]
             }
             try:
-                changes = await self._link.call(node, ExportOpen(index, cursors, others), list[Change | None])
+                changes = await self._link.call(
+                    node, ExportOpen(index, cursors, others), list[SavedChange | None]
+                )
             except Unavailable:
                 del reach.answers[name]
                 return
@@ -266,6 +274,8 @@ class OpenSaver:
             for key, change in zip(keys, changes, strict=False):
                 if change:
                     self._take(name, change, at_ms)
+                if change and not change.is_whole:
+                    self._unconfirmed.add(key)
                 if change and change.cursor.start:
                     unfinished.append(key)
                 else:

@@ -31,6 +31,7 @@ from clippool.protocol.reports.names import distinct
 from clippool.protocol.reports.reruns import as_forgotten
 from clippool.protocol.reports.values import Entry, RedoDecision, Reports
 from clippool.server.changes import Change, Cursor, ExportOpen
+from clippool.server.confirming import SavedChange
 from clippool.server.open_jobs import GIVE_DRAWS_FORMAT, GiveDraws, MergeOpen, shared_steps
 from clippool.storage.encoding import pack_reports, unpack_reports
 
@@ -173,7 +174,10 @@ async def _exported(operator: Operator, node: Node, index: int, entry: Entry) ->
     """All that this replica has of the job, or None if it does not give all."""
     changes, cursor = list[Change](), Cursor(key_of(entry.id))
     with suppress(Unavailable):
-        while change := (await operator.link.call(node, ExportOpen(index, [cursor]), list[Change | None]))[0]:
+        while True:
+            [change] = await operator.link.call(node, ExportOpen(index, [cursor]), list[SavedChange | None])
+            if not (change and change.is_whole):
+                break
             changes.append(change)
             if not (cursor := change.cursor).start:
                 return changes

@@ -11,8 +11,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.draws import DRAW
 from clippool.model.note import Note
 from clippool.protocol.consensus.state import State
+from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job.drawn_notes import errors_so_far, with_failures_so_far
 from clippool.protocol.job.job import JobReplica
@@ -27,6 +29,7 @@ from clippool.protocol.messages import (
     Decide,
     Done,
     Forget,
+    HasDraws,
     JobState,
     Message,
     Nothing,
@@ -35,6 +38,7 @@ from clippool.protocol.messages import (
     ReadJob,
     Record,
     Reject,
+    Written,
 )
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.register import NO_BALLOT, Proposal
@@ -353,8 +357,7 @@ class Replica:
                 return Nothing()
             table = job.table
             adopted = 0 if look.detail in ("entry", "count") else table.draws.adopted
-            if adopted and not table.draws.is_sure:
-                self.on_leader_needed(job.key)
+            if adopted and not self._is_sure(job):
                 return Nothing()
             if look.detail == "seen":
                 return JobState(job.step, seen=to_bitmap(table.seen_or_drawn()), adopted=adopted)
@@ -387,6 +390,23 @@ class Replica:
             return state
 
         return self._ask(look.key, look.version, describe)
+
+    def _is_sure(self, job: JobReplica) -> bool:
+        if not (is_sure := job.table.draws.is_sure):
+            self.on_leader_needed(job.key)
+        return is_sure
+
+    def on_has_draws(self, asked: HasDraws, _now: float) -> Message:
+        def confirm(job: JobReplica | None) -> Message:
+            if not (job and job.entry) or job.has_changed_since_seal:
+                return Nothing()
+            if (draws := job.table.draws).adopted > asked.adopted:
+                return Written(bytes([Outcome.FENCED]))
+            is_held = draws.adopted == asked.adopted and self._is_sure(job)
+            is_held = is_held and draws.holds(np.frombuffer(asked.rows, DRAW))
+            return Written(bytes([Outcome.TAKEN])) if is_held else Nothing()
+
+        return self._ask(asked.key, asked.version, confirm)
 
     def _rollouts_of(self, table: Table, parts: list[range]) -> Reports:
         """`parts` are as a `Layout` gives them."""

@@ -66,6 +66,11 @@ class Completion(NamedTuple):
     summaries: Draws = Draws()  # of those, the rows that are
 
 
+def _nearest(among: DrawRows, rows: DrawRows) -> DrawRows:
+    """For each row, the one of its draw among those, or any other if they have none. They are in order."""
+    return among.take(draw_keys(among[:-1]).searchsorted(draw_keys(rows)))
+
+
 class DrawTable:
     def __init__(
         self,
@@ -185,10 +190,18 @@ class DrawTable:
         own = self.take(numbers[: numbers.searchsorted(self.rollouts)]).array
         own, theirs = own[are_written(own)], theirs[are_written(theirs)]
         if len(theirs):
-            near = theirs.take(draw_keys(theirs[:-1]).searchsorted(draw_keys(own)))
+            near = _nearest(theirs, own)
             are_behind = (draw_keys(near) == draw_keys(own)) & (near["stage"] > own["stage"])
             own = own[~are_behind & (near.view(_WHOLE_ROW) != own.view(_WHOLE_ROW))]
         return distinct(own["rollout"]).astype(np.intp)
+
+    def holds(self, rows: DrawRows) -> bool:
+        """Whether it has a leader's row for each of these draws, at that stage or a later one."""
+        own = self.take(distinct(rows["rollout"]).astype(np.intp), with_text=False).array
+        if not len(own := own[are_written(own)]):
+            return not len(rows)
+        near = _nearest(own, rows)
+        return bool(((draw_keys(near) == draw_keys(rows)) & (near["stage"] >= rows["stage"])).all())
 
     def drop_written(self, numbers: Numbers) -> None:
         """Drop its leaders' rows of these rollouts. All ages go too, since some may follow those."""
