@@ -38,7 +38,7 @@ It is Viewstamped Replication's change of view, for a set of rows.
 
 ## Two bad disks
 
-After `accept-loss`, epochs can be given out again, and a lost disk that turned up would replace what was saved since. So the high half of `adopted` is the map's `accept_loss_before`.
+After `accept-loss`, epochs can be given out again, and a copy from a node that was given up, but still runs, would replace what was saved since. So the high half of `adopted` is the map's `accept_loss_before`.
 A leader whose epoch no quorum has adopted hears `BEHIND`, and reads the job again.
 
 ## The upgrade

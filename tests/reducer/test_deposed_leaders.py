@@ -214,14 +214,16 @@ async def test_a_replica_that_got_rows_after_its_promise_shows_none_until_a_lead
 
 
 @scenario
-async def test_a_lost_disk_that_turns_up_replaces_nothing_that_was_saved_after_accept_loss(world):
+async def test_a_copy_from_before_accept_loss_replaces_nothing_that_was_saved_after_it(world):
+    """It may come from a node that was given up, and still runs."""
     leader = await Leader(world).submit()
     await leader.write(scores([0], stage=GRANTED))
     old = world.machines["n1"].disks["n1/0"].snapshot()
     await leader.write(scores([0], stage=GRANTED, epoch=9), epoch=9)
+    copy = leader.holders()["n0/0"].copy(world.processes["n0/0"].reducer.state.names, 0)
     for machine in world.machines.values():
         world.shut_down(machine)
-    found, world.machines["n1"].disks["n1/0"] = world.machines["n0"].disks["n0/0"].snapshot(), old
+    world.machines["n1"].disks["n1/0"] = old
     world.boot(world.machines["n1"])
     restart(world, "n0", empty=True), restart(world, "n2", empty=True)
     await asyncio.sleep(5)
@@ -230,9 +232,8 @@ async def test_a_lost_disk_that_turns_up_replaces_nothing_that_was_saved_after_a
     epoch = await take_over(leader, "n1")
     assert epoch < 9
     await leader.write(scores([1], epoch=epoch), epoch=epoch, adopts=False)
-    world.shut_down(world.machines["n0"])
-    world.machines["n0"].disks["n0/0"] = found
-    world.boot(world.machines["n0"])
+    reducer = world.processes["n0/0"].reducer
+    reducer.replica.on_copy(replace(copy, age_s=0), reducer.ports.clock.now())
     await asyncio.sleep(10)
     assert [held(leader, node).get((1, 0)) for node in world.machines] == [SCORED] * 3
 
