@@ -53,7 +53,7 @@ def activities(crew):
 
 
 def test_each_job_scores_its_own_checkpoint(crew):
-    jobs = submit(crew, "run", affinity="0.25"), submit(crew, "other", affinity="0.75")
+    jobs = submit(crew, "run", 200, affinity="0.25"), submit(crew, "other", 200, affinity="0.75")
     results = [job.result(TIMEOUT_S) for job in jobs]
     assert [(one.estimate, dict(one.redrawn)) for one in results] == [(0.25, {}), (0.75, {})]
 
@@ -67,3 +67,22 @@ def test_it_is_drained_only_once_no_task_has_a_rollout_there(crew, tmp_path):
     )
     (tmp_path / "go").touch()
     wait_for(lambda: activities(crew) == ["drained"] * 2)
+
+
+@pytest.mark.parametrize("affinities", [(None, None), ("0.25", "0.75")])
+def test_an_urgent_job_preempts_another_tasks_rollouts(crew, affinities):
+    long = submit(crew, "run", params="go", affinity=affinities[0])
+    wait_for(lambda: crew.client.ps(job=long.id).total == 4)
+    urgent = submit(crew, "other", priority=1, preempts=True, affinity=affinities[1]).result(TIMEOUT_S)
+    assert urgent.estimate == float(affinities[1] or 1)
+    (crew.folder / "go").touch()
+    result = long.result(TIMEOUT_S)
+    assert result.estimate == float(affinities[0] or 1) and set(result.redrawn) == {"preempted"}
+
+
+def test_a_priority_that_is_changed_counts_against_another_tasks_urgent_job(crew):
+    long = submit(crew, "run", params="go", priority=5)
+    wait_for(lambda: crew.client.ps(job=long.id).total == 4)
+    long.set_priority(0)
+    assert submit(crew, "other", priority=1, preempts=True).result(TIMEOUT_S).estimate == 1
+    long.cancel()

@@ -3,10 +3,11 @@
 import numpy as np
 
 from clippool.model.text_spans import gather_text
-from clippool.scheduler import briefs, resting
+from clippool.scheduler import briefs, preemption, resting
 from clippool.scheduler.columns import Array, are_first, grouped, ranks, sizes_of, totals, where
 from clippool.scheduler.interface import Messages
 from clippool.scheduler.state import State
+from clippool.scheduler.tables import OPEN
 from clippool.wire import fleet
 from clippool.wire.fleet import Do
 from clippool.wire.work import MAX_BEAT_S
@@ -46,7 +47,7 @@ def answers(state: State, now: float) -> Messages:
 
 def _answer(state: State, due: Array, rows: Array, now: float) -> Messages:
     workers, heads = state.workers, np.zeros(len(due), ANSWER)
-    sections = _orders(state, due, rows) if len(rows) else {}
+    sections = _orders(state, due, rows, now) if len(rows) else {}
     if state.drains.names and (flags := state.drains.among(due)).any():
         sections["refusal_bytes"] = DRAINED * int(flags.sum()), len(DRAINED) * flags
     heads["leader"], heads["session"] = state.leader_id, workers.session.take(due)
@@ -64,7 +65,7 @@ def _answer(state: State, due: Array, rows: Array, now: float) -> Messages:
     )
 
 
-def _orders(state: State, due: Array, rows: Array) -> dict[str, Section]:
+def _orders(state: State, due: Array, rows: Array, now: float) -> dict[str, Section]:
     """By their fields in ANSWER. A seat is freed, then granted, and then hurried."""
     draws, sections = state.draws, dict[str, Section]()
     kind = draws.owed.take(rows)
@@ -73,6 +74,8 @@ def _orders(state: State, due: Array, rows: Array) -> dict[str, Section]:
     ordered = np.concatenate([others, granted, granted.compress(draws.is_hurried.take(granted))])
     whose, orders = due.searchsorted(draws.worker.take(ordered)), np.zeros(len(ordered), ORDER)
     orders["kind"], orders["seat"], draws.owed[rows] = draws.owed.take(ordered), draws.seat.take(ordered), 0
+    if len(at := where(orders["kind"] == Do.RERANK.value)):
+        orders["rollout"][at] = state.jobs.priority[draws.job[ordered[at]]] + 2**31
     state.drop(rows.compress(kind == Do.FORGET.value))
     if len(granted):
         grants = slice(len(others), len(rows))
@@ -80,7 +83,7 @@ def _orders(state: State, due: Array, rows: Array) -> dict[str, Section]:
         held = _seat(state, due, granted, own)
         orders["seat"][grants.start :] = draws.seat.take(ordered[grants.start :])
         orders["kind"][grants.stop :] = Do.HURRY
-        if names := _describe(state, granted, job, orders[grants]):
+        if names := _describe(state, granted, job, orders[grants], now):
             sections["text_bytes"] = b"".join(names), totals(own, sizes_of(names), len(due))
         sections["briefs_bytes"] = _briefs(state, due, own, job, held)
     data = grouped(orders.view(f"V{ORDER.itemsize}"), whose).tobytes()
@@ -104,12 +107,15 @@ def _seat(state: State, due: Array, rows: Array, own: Array) -> Array:
     return held
 
 
-def _describe(state: State, rows: Array, job: Array, orders: Array) -> list[bytes]:
+def _describe(state: State, rows: Array, job: Array, orders: Array, now: float) -> list[bytes]:
     """Fills in these grants. Returns their shards' names, or nothing if none has one."""
     draws, jobs, rollout = state.draws, state.jobs, state.draws.rollout.take(rows)
     orders["job"], orders["rollout"], orders["draw"] = jobs.token.take(job), rollout, draws.draw.take(rows)
     orders["timeout_s"] = state.groups.timeout_s.take(state.group_rows(rows))
     orders["urgency"] = draws.urgency.take(rows)
+    if state.has_preempting_jobs:
+        preempts = preemption.may_preempt(state, now).take(job) & (draws.phase.take(rows) == OPEN)
+        orders["urgency"][preempts & state.workers.obeys_more.take(draws.worker.take(rows))] |= fleet.PREEMPTS
     if state.has_shard_workers:
         leads = state.workers.runs_shards.take(draws.worker.take(rows)) & ~draws.is_follower.take(rows)
         orders["urgency"][leads] |= fleet.LEADS

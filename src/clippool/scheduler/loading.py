@@ -9,7 +9,7 @@ import numpy as np
 from clippool.model.changes import Loaded
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.model.rollouts import Layout, has_blocks
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
 from clippool.scheduler import (
     backups,
     decks,
@@ -34,10 +34,11 @@ from clippool.scheduler.tables import (
     CLAIMED,
     JOB_MARKS,
     NO_SEAT,
+    OPEN,
     REMOVED,
     UNREAD,
 )
-from clippool.wire.fleet import BRIEF, Brief
+from clippool.wire.fleet import BRIEF, Brief, Do
 from clippool.wire.work import DEFAULT_CLEANUP_S
 
 
@@ -77,6 +78,21 @@ def add(state: State, loaded: Loaded, now: float) -> Described:
     return Described(job, loaded, begun)
 
 
+def rerank(state: State, job: int, priority: int) -> None:
+    """A worker that holds a seat of the job is not sent its brief again, so it gets an order."""
+    draws, jobs = state.draws, state.jobs
+    brief = msgspec.msgpack.decode(jobs.brief[job][BRIEF.size :], type=Brief)
+    jobs.brief[job] = _with_head(jobs.token.item(job), msgspec.structs.replace(brief, priority=priority))
+    jobs.priority[job], rows = priority, where((draws.job == job) & (draws.phase == OPEN) & (draws.owed == 0))
+    rows = rows[state.workers.obeys_more[draws.worker[rows]] & (draws.seat[rows] != NO_SEAT)]
+    draws.owe(rows[np.unique(draws.worker[rows], return_index=True)[1]], Do.RERANK)
+
+
+def _with_head(token: int, brief: Brief) -> bytes:
+    packed = msgspec.msgpack.encode(brief)
+    return BRIEF.struct.pack(token, len(packed)) + packed
+
+
 def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs, spec, per_shard = state.jobs, loaded.spec, Layout.of(loaded.spec).per_shard
     names, on_error = tuple(spec.metrics or ()), _by_name(spec, spec.score_on_error)
@@ -96,9 +112,10 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
         parity=(policy.data, policy.parity) if (policy := spec.policy).kind == "parity" else None,
         max_attempts=spec.max_attempts,
         affinity=spec.affinity,
+        owner=key_of(loaded.owner) if loaded.owner else 0,
+        priority=spec.priority,
     )
-    packed = msgspec.msgpack.encode(brief)
-    jobs.brief[job] = BRIEF.struct.pack(loaded.token, len(packed)) + packed
+    jobs.brief[job] = _with_head(loaded.token, brief)
     jobs.priority[job], jobs.accepted_ms[job] = spec.priority, loaded.accepted_ms
     jobs.generation[job], jobs.unspared[job] = loaded.generation, 0
     jobs.size[job], jobs.per_shard[job] = spec.shards * per_shard, per_shard

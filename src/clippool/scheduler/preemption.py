@@ -21,13 +21,19 @@ from clippool.wire.fleet import Do, Happened
 MIN_PAUSE_S = 10.0
 
 
+def may_preempt(state: State, now: float) -> Array:
+    """By job. One that is refused would not use the slots. It finds out again, ever more seldom."""
+    jobs = state.jobs
+    pause_s = np.maximum(2 * (jobs.rests_until - jobs.troubled_since), MIN_PAUSE_S)
+    flags: Array = jobs.preempts & ((jobs.handed_back < STREAK) | (now > jobs.rests_until + pause_s))
+    return flags
+
+
 def review(state: State, dealer: Dealer, waiting: Array, now: float) -> None:
     """`waiting` has the grants that have not been heard to start."""
     draws, jobs, workers = state.draws, state.jobs, state.workers
     is_urgent = (dealer.supply > 0) | (np.bincount(draws.job.take(waiting), minlength=jobs.capacity) > 0)
-    # One that is refused would not use the slots. It finds out again, ever more seldom.
-    pause_s = np.maximum(2 * (jobs.rests_until - jobs.troubled_since), MIN_PAUSE_S)
-    preempts = jobs.preempts & ((jobs.handed_back < STREAK) | (now > jobs.rests_until + pause_s))
+    preempts = may_preempt(state, now)
     urgent = where(is_urgent & preempts & (jobs.stage == ACTIVE) & dealer.are_passing())
     for rank in distinct(jobs.owner[urgent] << 32 | 2**31 - jobs.priority[urgent]).tolist():
         is_own, priority = jobs.owner == rank >> 32, 2**31 - (rank & 0xFFFFFFFF)

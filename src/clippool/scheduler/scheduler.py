@@ -146,7 +146,8 @@ class Scheduler:
         state, jobs = self._state, self._state.jobs
         for job in where((jobs.accepted_ms == place[0]) & (jobs.stage == ACTIVE)).tolist():
             if key_of(jobs.id[job]) == place[1]:
-                jobs.priority[job], self._turn_at = priority, now
+                loading.rerank(state, job, priority)
+                self._turn_at = now
                 for shares in filter(None, [self._dealer.shares, *state.limits.shares]):
                     shares.is_stale = True
                 self._sweep_at = min(self._sweep_at, self._swept_at + QUIET_S)

@@ -131,7 +131,7 @@ class Hello(msgspec.Struct, frozen=True, gc=False):
     waits: dict[int, tuple[float, float]] = {}
     rest_s: float = 0  # the `beat_s` that it asks for while its task has no job, up to `MAX_REST_S`
     is_pinned: bool = False  # it would deny a grant of any other affinity, since another task has the turn
-    obeys_more: bool = False  # than a worker of 0.16: `ONLY_LOADS`
+    obeys_more: bool = False  # than a worker of 0.16: `ONLY_LOADS`, `PREEMPTS` and RERANK
 
 
 # An answer is an ANSWER, its ORDERs, their shards' names, its briefs, and its refusal in UTF-8.
@@ -156,9 +156,10 @@ class Do(IntEnum):
     STOP = 3  # and tell of its end as STOPPED, or DENIED. One that has ended needs nothing
     RECALL = 4  # deny it, unless it has begun
     HURRY = 5  # tell of its end at once
+    RERANK = 6  # its job's priority is now this order's `rollout`, less 2**31
 
 
-ORDER = Layout(  # all but a GRANT have only `seat` and `kind`
+ORDER = Layout(  # all but a GRANT and a RERANK have only `seat` and `kind`
     job="Q",  # the token of its `Brief`
     rollout="I",  # as in `model.draws`
     draw="I",
@@ -170,6 +171,7 @@ ORDER = Layout(  # all but a GRANT have only `seat` and `kind`
 )
 LEADS = 0x80  # is added to the `urgency` of a shard function's grant, unless it follows another of its run
 ONLY_LOADS = 0x40  # likewise: load the job's affinity, and then deny the grant with the cause PREEMPTED
+PREEMPTS = 0x20  # likewise: it may stop draws of other tasks, if they have its owner and a lower priority
 BRIEF = Layout(job="Q", size="I")  # then a `Brief` of that size, as msgpack
 
 
@@ -190,6 +192,8 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     parity: tuple[int, int] | None = None  # its K and M. See `wire.parity`
     max_attempts: int = 3
     affinity: str | None = None
+    owner: int = 0  # its key. With the next, a worker ranks the jobs of its different tasks
+    priority: int = 0
 
     @property
     def blocks(self) -> Blocks:

@@ -14,7 +14,7 @@ from clippool.wire.fleet import Brief, Happened
 from clippool.worker.draw import Draw, summary_at
 from clippool.worker.messages import Ended
 
-NEXT = 63  # the urgency of a block's later rollouts
+NEXT = 31  # the urgency of a block's later rollouts
 
 MAX_REFUSED_S = 10.0
 

@@ -24,6 +24,7 @@ from clippool.worker.messages import (
     Event,
     Exited,
     Fetching,
+    Keeps,
     Linked,
     Loaded,
     Signalled,
@@ -177,6 +178,8 @@ class Crew:
                 self.signalled.append((id, event.at))
             elif isinstance(event, Spoilt):
                 process.spoilt = process.spoilt or event.why
+            elif isinstance(event, Keeps):
+                process.has_server = True
             elif isinstance(event, Fetching):
                 process.fetching = event.affinity
                 if event.has_none and process.is_open and not process.running:  # it may hold half a model

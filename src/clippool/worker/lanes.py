@@ -3,7 +3,7 @@
 A *lane* has `concurrency` slots, and keeps one process going for them. Only killing its process ends a stuck
 rollout or a leaked thread, and that must not cost the other rollouts their draws. So the process *retires*: a
 new one takes over the slots as they come free, and the old one is killed after its last rollout. One that
-holds an affinity goes before the new one starts, since two models may not fit in memory, or share a port.
+holds an affinity or a server goes before the new one starts, since two may not fit in memory, or on a port.
 """
 
 import logging
@@ -48,7 +48,7 @@ class Process:
         self.recalled: set[int] = set()  # those of `waiting` that it has been asked to give back
         self.stuck: set[int] = set()  # draws that would not stop, and count as ended
         self.is_loaded = self.is_retired = self.is_killed = self.rings_when_idle = False
-        self.slots = 0
+        self.slots, self.has_server = 0, False
         self.affinity: str | None = None  # of the draws that it has been given
         self.fetching: str | None = None  # that, while it loads it
         self.unwanted_at = math.inf  # since when no draw waits for that load
@@ -60,6 +60,11 @@ class Process:
     @property
     def is_open(self) -> bool:
         return self.is_loaded and not (self.is_retired or self.is_killed)
+
+    @property
+    def is_sole(self) -> bool:
+        """It must go before its successor starts."""
+        return self.has_server or bool(self.affinity)
 
     @property
     def room(self) -> int:
@@ -138,7 +143,7 @@ class Lane:
         if newest and newest.is_open:
             others = sum(len(process.running) for process in self.processes[:-1])
             newest.set_slots(max(self._concurrency - others - len(newest.stuck), 0))
-        elif may_spawn and all(one.is_retired and one.running and not one.affinity for one in self.processes):
+        elif may_spawn and all(one.is_retired and one.running and not one.is_sole for one in self.processes):
             if now < self._spawn_at:
                 self.wake_at = self._spawn_at
             else:

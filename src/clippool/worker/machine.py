@@ -19,8 +19,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from clippool.model.causes import Cause
-from clippool.wire.fleet import MAX_REST_S, Do, Happened
+from clippool.wire.fleet import MAX_REST_S, PREEMPTS, Do, Happened
 from clippool.wire.work import WorkerInfo
+from clippool.worker import preempting
 from clippool.worker.draw import Draw
 from clippool.worker.lanes import Kill, Spawn, Tell
 from clippool.worker.messages import SIGNAL_S, Ended, Event, Grant
@@ -58,7 +59,7 @@ class WorkerMachine:
         self._ids, self._turns = itertools.count(1), Turns(self._uplinks)
         self._crew = ShardCrew(processes, concurrency, self._note, random, self._ids)
         self.frames_at = -math.inf  # no frame is due before then
-        self._has_loaded = False
+        self._has_loaded = self._has_urgent = False
         self._lingers_until = math.inf
         self.has_left = False
 
@@ -76,6 +77,9 @@ class WorkerMachine:
         if self.has_left:
             return []
         out: list[Instruction] = [*self._crew.poll(now)]
+        if self._has_urgent:
+            self._has_urgent = preempting.review(self._uplinks, self._crew, self._turns.next, now)
+            out += self._crew.poll(now)
         if self._turns.review(now):
             self.frames_at = now
         self.has_left = self._crew.is_leaving and self._may_leave(now)
@@ -218,6 +222,9 @@ class WorkerMachine:
                 name = names[named : (named := named + name_bytes)].decode() if name_bytes else None
                 grant = Grant(next(self._ids), job, rollout, number, timeout_s, urgency, name)
                 seats[seat] = draw = Draw(grant, brief, task, uplink.session, seat)
+                if urgency & PREEMPTS:
+                    self._has_urgent = len(self._uplinks) > 1
+                    grant.urgency -= PREEMPTS * (not self._has_urgent)  # its leader sees all that run here
                 if brief.affinity:
                     crew.has_affinities = True
                     if not self._turns.admit(draw, now):
@@ -231,6 +238,8 @@ class WorkerMachine:
             elif draw := seats.get(seat):
                 if kind == Do.STOP:
                     crew.stop(draw, now)
+                elif kind == Do.RERANK:
+                    uplink.priorities[draw.grant.job] = rollout - 2**31
                 elif kind == Do.RECALL:
                     crew.recall(draw, now)
                 else:
@@ -257,6 +266,9 @@ class WorkerMachine:
         running = Counter(draw.task for one in processes for draw in one.running.values())
         free, tasks = slots - running.total(), [uplink.info.task for uplink in uplinks]
         shares = [math.ceil(slots / (len(running) + (task not in running))) for task in tasks]
+        draws = [draw for one in processes for draw in one.running.values()]
+        for draw in {one.task: one for one in draws if preempting.is_urgent(one)}.values():
+            running[draw.task] += sum(preempting.outranks(self._uplinks, draw, one) for one in draws)
         return [
             min(max(free + running[task], share), slots) for task, share in zip(tasks, shares, strict=True)
         ]

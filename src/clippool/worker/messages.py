@@ -140,6 +140,10 @@ class Signalled(Struct, tag=True, array_like=True, gc=False):
     at: float
 
 
+class Keeps(Struct, tag=True, array_like=True, gc=False):
+    """The process has a command that is no one rollout's, such as a server for all."""
+
+
 class Spoilt(Struct, tag=True, array_like=True, gc=False):
     """The process asks to be replaced."""
 
@@ -147,7 +151,7 @@ class Spoilt(Struct, tag=True, array_like=True, gc=False):
 
 
 _OfDraws = Started | Linked | Printed | Spent | Ended | Stepped | Gave | Decided
-Record = _OfDraws | Loaded | Fetching | Signalled | Spoilt
+Record = _OfDraws | Loaded | Fetching | Keeps | Signalled | Spoilt
 
 
 class Stalled(Struct, gc=False):

@@ -4,6 +4,7 @@ While a task has draws of the affinity, another's grant of another affinity is d
 *pinned*: its leader is told what the worker holds, and deals it only jobs with that affinity or none. The pin
 goes when the others have no such draws left, or when the task has waited a turn. If it then asks again, no
 task starts a draw with an affinity until those that run have ended.
+A job need not wait a turn behind its owner's of lower priority.
 """
 
 import math
@@ -11,6 +12,7 @@ from collections.abc import Mapping
 
 from clippool.wire.fleet import Happened
 from clippool.worker.draw import Draw
+from clippool.worker.preempting import outranks
 from clippool.worker.uplink import Uplink
 
 TENURE, MIN_TURN_S = 10, 30.0  # a turn is so many times as long as a load and a draw
@@ -24,18 +26,18 @@ class Turns:
         self._affinity: str | None = None
         self._used_at: dict[str, float] = {}  # by task that has been granted any: when it last had a draw
         self._asked_at: dict[str, float] = {}  # by task that waits for its turn, in their order
-        self._next: Draw | None = None  # whose turn has come
+        self.next: Draw | None = None  # whose turn has come
         self._first: tuple[Draw, float] | None = None  # of this affinity, and when it was granted
         self._reviewed_at = -math.inf
 
     def admit(self, draw: Draw, now: float) -> bool:
         """Of a grant that has an affinity."""
         task = draw.task
-        if self._next or draw.brief.affinity != self._affinity:
-            if self._next or self._users(now) - {task}:
+        if self.next or draw.brief.affinity != self._affinity:
+            if self.next or self._users(now) - {task}:
                 self._used_at.setdefault(task, -math.inf)
                 self._asked_at.setdefault(task, now)
-                self._next = self._next or (draw if self._is_due(task, now) else None)
+                self.next = self.next or (draw if self._is_due(task, now) or self._passes(draw) else None)
                 self._reviewed_at = -math.inf
                 return False
             self._begin(draw, now)
@@ -49,13 +51,13 @@ class Turns:
         if len(self._used_at) < 2 or now < self._reviewed_at + REVIEW_S:
             return False
         self._reviewed_at, users, has_news = now, self._users(now), False
-        if self._next and not users:
-            self._begin(self._next, now)
+        if self.next and not users:
+            self._begin(self.next, now)
             users = self._users(now)
-        self._asked_at = {task: at for task, at in self._asked_at.items() if self._next or users - {task}}
+        self._asked_at = {task: at for task, at in self._asked_at.items() if self.next or users - {task}}
         for task in self._used_at:
-            is_pinned = bool(self._next) or (task in self._asked_at and not self._is_due(task, now))
-            uplink, told = self._uplinks[task], (None if self._next else self._affinity, is_pinned)
+            is_pinned = bool(self.next) or (task in self._asked_at and not self._is_due(task, now))
+            uplink, told = self._uplinks[task], (None if self.next else self._affinity, is_pinned)
             if told != (uplink.affinity, uplink.is_pinned):
                 uplink.affinity, uplink.is_pinned = told
                 uplink.reset(now)
@@ -65,7 +67,7 @@ class Turns:
     def _begin(self, draw: Draw, now: float) -> None:
         if self._asked_at.pop(draw.task, None) is not None:
             self._asked_at = dict.fromkeys(self._asked_at, now)
-        self._affinity, self._next, self._first = draw.brief.affinity, None, None
+        self._affinity, self.next, self._first = draw.brief.affinity, None, None
         self._used_at[draw.task], self._reviewed_at = now, -math.inf
 
     def _users(self, now: float) -> set[str]:
@@ -73,6 +75,13 @@ class Turns:
             if any(one.brief.affinity and not one.end for one in self._uplinks[task].seats.values()):
                 self._used_at[task] = now
         return {task for task, at in self._used_at.items() if now < at + GRACE_S}
+
+    def _passes(self, draw: Draw) -> bool:
+        seats = (
+            one for task in self._used_at if task != draw.task for one in self._uplinks[task].seats.values()
+        )
+        others = [one for one in seats if one.brief.affinity and not one.end]
+        return bool(others) and all(outranks(self._uplinks, draw, one) for one in others)
 
     def _is_due(self, task: str, now: float) -> bool:
         """Each task before it in the line has a turn first."""

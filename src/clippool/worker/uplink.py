@@ -47,6 +47,7 @@ class Uplink:
             int, Draw
         ] = {}  # by seat: those that have started or ended since they were last told
         self.briefs: dict[int, Brief] = {}
+        self.priorities: dict[int, int] = {}  # by job, where that has changed since its brief came
         self.meters = Meters(lambda: (one.grant.job for one in self.seats.values()))
         self.leader = self.session = 0
         self.refusal = ""
@@ -87,6 +88,7 @@ class Uplink:
             briefs_at += BRIEF.size + size
             brief = self.briefs[job] = _brief_of(answer[briefs_at - size : briefs_at])
             self._has_parity |= bool(brief.parity)
+            self.priorities.pop(job, None)
         return ORDER.struct.iter_unpack(answer[ANSWER.size : text_at]), answer[text_at : text_at + sizes[0]]
 
     def _change_beat(self, beat_s: float, now: float) -> None:
@@ -130,6 +132,9 @@ class Uplink:
         self._begin_session(ANY_LEADER, now)
         frame, self.leader = self.frames(now, 0)[0], 0
         return frame
+
+    def priority_of(self, draw: Draw) -> int:
+        return self.priorities.get(draw.grant.job, draw.brief.priority)
 
     def forget(self, seat: int) -> Draw | None:
         self.untold.pop(seat, None)

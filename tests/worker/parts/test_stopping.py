@@ -105,3 +105,22 @@ async def test_a_daemon_ends_before_its_process_is_known_to_have(end):
             os.kill(next(iter(rig.worker._children._children.values())).pid, signal.SIGKILL)
             assert await rig.ended(rows) == ["LOST CRASHED"] and is_gone(pid)
     assert is_gone(pid)
+
+
+@pytest.mark.parametrize("is_at_import", [False, True])
+async def test_a_process_that_keeps_a_server_goes_before_its_successor_starts_another(is_at_import):
+    serves = """
+def serve():
+    assert not (os.path.exists("pid") and os.path.exists(f"/proc/{open('pid').read()}")), "its port is taken"
+    kept.append(subprocess.Popen(["sleep", "99"]))
+    open("pid", "w").write(str(kept[0].pid))
+"""
+    async with rig_of(ANY + serves + "serve()" * is_at_import) as rig:
+        neighbour = await rig.started(rig.add(params="await until('go')"))
+        hangs = "kept or serve(); await asyncio.to_thread(wait, 'never')"
+        await rig.ended(rig.add(params=hangs, timeout_s=0.2, cleanup_s=0.1))
+        [first] = rig.worker._machine._crew.processes.values()
+        await rig.until(lambda: first.is_retired)
+        assert len(rig.worker._machine._crew.processes) == 1
+        Path("go").touch()
+        assert await rig.ended(neighbour + rig.add(params="kept or serve()")) == ["SCORED"] * 2

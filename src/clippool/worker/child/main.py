@@ -34,8 +34,8 @@ from clippool.worker.child.run import current_run
 from clippool.worker.child.shard_run import form_of
 from clippool.worker.child.slots import Slots
 from clippool.worker.child.till import Till
-from clippool.worker.killing import kill_session
-from clippool.worker.messages import Loaded, Orders
+from clippool.worker.killing import descendants_of, kill_session
+from clippool.worker.messages import Keeps, Loaded, Orders
 from clippool.worker.notice import Notices
 from clippool.worker.scoring import describe
 
@@ -160,6 +160,8 @@ def main(files: Sequence[int], concurrency: int, tasks: Sequence[str]) -> None:
     codes = {task: fingerprint for task, (_, fingerprint) in loaded.items()}
     forms = {task: form_of(one) for task, one in functions.items() if not is_rollout_function(one)}
     loaders = [task for task, one in functions.items() if loader_of(one)]
+    if descendants_of(os.getpid()):
+        journal.tell(Keeps())
     journal.tell(Loaded(codes, "", code.sources, forms, loaders))
     listener.slots.ways.serve()
 

@@ -24,6 +24,7 @@ from weakref import WeakValueDictionary
 
 from clippool.worker.child.run import Run, current_run
 from clippool.worker.killing import descendants_of, kill_all
+from clippool.worker.messages import Keeps
 
 # No fault or limit of a program's own raises these. The second code of each is a shell's.
 _SIGNALS = [getattr(signal, f"SIG{name}") for name in ("HUP", "INT", "QUIT", "KILL", "TERM", "USR1", "USR2")]
@@ -189,6 +190,8 @@ def end_commands(run: Run, is_forced: bool = False) -> None:
             if not command.wrapper:
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     command.popen.wait(0.05)
-        elif has_left_calls:
+        else:
             spared.append(command)
-    run.offspring = spared or None
+    if any(not command.process for command in spared):
+        run.journal.tell(Keeps())
+    run.offspring = spared if has_left_calls else None
