@@ -205,3 +205,12 @@ async def test_tasks_that_share_a_load_share_its_checkpoint_and_never_run_on_ano
         await rig.until(lambda: not other.hello.is_pinned)
         await rig.ended(later := other.add(params="b", affinity="b"))
         assert [row.scores for row in rows + later] == [(1,)] * 4 and loads() == ["a", "b"]
+
+
+async def test_a_load_that_hangs_leaves_the_slots_to_another_task():
+    source = f"{LOADING}\n    @clippool.loads(load)\n    {FORMS['async']}\n    other = run\n"
+    async with rig_of(source, tasks=("my_eval:run", "my_eval:other")) as rig:
+        (other := rig.leaders["my_eval:other"]).briefs[1] = None
+        rig.add(affinity="hangs")
+        await rig.until(loads)
+        assert await rig.ended(other.add(3)) == ["SCORED"] * 3

@@ -1,8 +1,8 @@
 """Loads a job's affinity while that job's grants wait. So a load is no draw, and no draw's time includes it.
 
 A process is only ever given one affinity. It loads on its main thread, so that what a load sets there holds
-for the rollouts. Only if rollouts are running, as of another task, does it load beside them, on a thread that
-never ends: a server may be set to die with the thread that started it.
+for the rollouts. If rollouts are running, or another task's may come, it loads beside them instead, on a
+thread that never ends: a server may be set to die with the thread that started it.
 """
 
 import queue
@@ -43,14 +43,14 @@ class Loading:
         self._aside: queue.SimpleQueue[Callable[[], None]] | None = None
         self.job, self.has_main_thread = 0, False  # the token of the job whose load is under way
 
-    def may_start(self, run: Run, is_idle: bool) -> bool:
+    def may_start(self, run: Run, is_alone: bool) -> bool:
         if key_of(run.job) in self._loaded:
             return True
         if not self.job:
-            self.job, self.has_main_thread = run.grant.job, is_idle
+            self.job, self.has_main_thread = run.grant.job, is_alone
             self._journal.tell(Fetching(run.job.brief.affinity))
             load = partial(self._load, run.job, run.grant.job, self._context.copy())
-            self._ways.call_on_main(load) if is_idle else self._call_aside(load)
+            self._ways.call_on_main(load) if is_alone else self._call_aside(load)
         return False
 
     def _call_aside(self, load: Callable[[], None]) -> None:

@@ -50,6 +50,7 @@ class Slots:
         self._limits = Limits(self._shared, self._calls)
         is_inline = concurrency == 1 and not all(map(inspect.iscoroutinefunction, functions.values()))
         self.ways = Ways(self._shared, self._calls, self._finish, is_inline)
+        self._is_one_task = len(functions) == 1
         self._jobs: dict[int, Job] = {}
         self._waiting: dict[int, Run] = {}
         self._order: list[tuple[int, int]] = []  # a heap of the waiting grants, with stale entries
@@ -107,7 +108,7 @@ class Slots:
                     break
                 if not (run := self._waiting.pop(id := heapq.heappop(self._order)[1], None)):
                     continue
-                if run.job.loader and not self._loading.may_start(run, not runs):
+                if run.job.loader and not self._loading.may_start(run, not runs and self._is_one_task):
                     self._till.loading = self._loading.job
                     unloaded.append(run)
                     continue
