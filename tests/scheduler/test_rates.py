@@ -216,6 +216,13 @@ def test_jobs_want_the_slots_that_their_limit_allows_however_small_the_pool(size
     assert wanted(world.run_to(200))[""] == pytest.approx(slots, rel=0.25)
 
 
+def test_the_queue_can_be_read_while_the_only_job_under_a_rate_is_set_aside():
+    world = limited([4], about(20), UNLIMITED, 2, turn_s=0.1)
+    paced, _ = world.submit(2, limits=("x",)), world.submit(100)
+    world.run_to(5).scheduler.suspend(paced.token, world.now)
+    assert wanted(world)[""] >= 4
+
+
 def test_a_pool_with_no_worker_is_wanted_while_another_runs_under_the_same_limit():
     world = limited([4], about(100), 64)
     world.submit(2, limits=("x",))

@@ -134,7 +134,7 @@ def _at_once(state: State) -> Array:
         finished, job = groups.finished[groups.rows_of(own)], own.repeat(groups.size.take(own))
         rows = lengths.Running.timed(state)
         ran_s = np.bincount(job, finished @ lengths.start_of(np.arange(BINS) + 0.5), jobs.capacity)
-        ran_s += np.bincount(draws.job.take(rows), draws.age.take(rows), jobs.capacity)
+        ran_s = ran_s + np.bincount(draws.job.take(rows), draws.age.take(rows), jobs.capacity)
         ended = np.bincount(job, finished.sum(1), jobs.capacity)
         ran_s, ended = (limits.by_limit(state, np.ceil(one)).take(paced) for one in (ran_s, ended))
         mean_s = np.maximum(ran_s, 1) / np.maximum(ended, 1)
