@@ -53,6 +53,9 @@ One worker fails a tenth to all of its passes, in 1,000 jobs of 12 to 4,000 roll
 | 64 | 96.1% | 96.5% | 95.1% | 1.02 |
 | 600 | 98.0% | 98.0% | 96.9% | 1.00 |
 
+Paired comparisons held in 96.5% to 99.6% of 1,000 seeds, and were 1.42 times as wide on two workers, 1.38 on three and 1.07 on twenty.
+In 200 seeds, groups held in 98% or more and goals in 96% or more. Pooling takes 1.3 to 1.6 times the CPU: 0.6 to 1 ms more for 100 rollouts, and 10 ms more for 200,000.
+
 The worst bias is one of about two standard errors: on two workers and 1,000 single rollouts it left 92.8% of 400 seeds.
 In 60 random sweeps on the real scheduler, in virtual time, no worker had over 0.6 of a job, and no sound one was convicted. The intervals held in 134 of the 135 jobs that counted a broken worker.
 Sound fleets made 2.4 loads for each checkpoint, in sweeps of two or six (`python -m benchmarks.scheduler_halves 0 60`).

@@ -153,3 +153,13 @@ def test_no_one_report_moves_a_figure_past_its_bound(seed):
 def test_a_bad_question_gets_a_clear_error(scores, name, tags, why):
     with pytest.raises(Invalid, match=why):
         figures(job_of(*scores[0]), name, tags=tags)
+
+
+def test_the_room_for_one_wrong_worker_is_in_each_figures_own_unit():
+    random = np.random.default_rng(0)
+    workers, cost = random.integers(1, 3, (400, 8)), random.uniform(0.4, 0.6, (400, 8)) * MAX_COST
+    passed = 1.0 * (random.random((400, 8)) < np.where(workers == 1, 0.07, 0.1))
+    job = job_of(passed, cost, workers, task="t:run")
+    found = figures(job, "pass@4", "cost/pass", "p50(cost)", by_group=False)
+    assert found["pass@4"].interval[1] > 1 - 0.9**4 and found["cost/pass"].interval[0] < 5 * MAX_COST
+    assert np.ptp(found["p50(cost)"].interval) < 0.03 * MAX_COST

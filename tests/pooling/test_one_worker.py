@@ -7,9 +7,11 @@ import pytest
 from msgspec import structs
 
 from benchmarks.one_worker import Case, intervals, pooled, scores_of
+from clippool.model.job import Job
 from clippool.model.spec import key_of
 from clippool.model.stop import Goal
 from clippool.pooling import ESTIMATOR_VERSION, version_for
+from clippool.stopping import pool_to_goal, with_baseline
 from clippool.stopping.baseline import packed, unpacked
 
 pytestmark = pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
@@ -80,6 +82,22 @@ def test_partial_credit_at_an_end_of_0_to_1_leaves_room_for_an_unseen_task(passe
     scores = abs(passes - 0.05 * np.random.default_rng(0).random((20, 1)))
     spec, scores = Case(shards=20).spec, scores_of(scores, [[f"w{at % 4}"] for at in range(20)])
     assert np.ptp(pooled(spec, scores)[0].interval) > 0.15 > 5 * np.ptp(pooled(spec, scores, 14)[0].interval)
+
+
+def test_the_interval_for_these_tasks_holds_though_they_blur_the_wrong_worker():
+    case, tasks = Case(6, 24, 20, keeps=0.6, is_by_shard=True), np.tile([0, 1, 1, 0, 0.9, 0.1, 1, 0], 3)
+    results = [pooled(case.spec, case.run(np.random.default_rng(seed), tasks))[0] for seed in range(40)]
+    assert (
+        np.mean([one.interval_these_tasks[0] <= 0.5 <= one.interval_these_tasks[1] for one in results]) > 0.9
+    )
+
+
+def test_a_verdict_names_the_worker_that_ran_its_baseline_unchecked():
+    alone, pair = (Case(workers).run(np.random.default_rng(0)) for workers in (1, 2))
+    result = pooled(Case().spec, alone, name_of=lambda _: "w0")[0]
+    baseline = Job(id="old", status="final", spec=Case().spec, accepted_at="", result=result)
+    spec = with_baseline(Case(goal=Goal(baseline="old")).spec, baseline, alone)
+    assert pool_to_goal(spec, pair, str).unchecked_workers == ["w0"]
 
 
 def test_a_goal_keeps_who_ran_its_baseline():

@@ -28,7 +28,7 @@ def fleet_with(workers, passes=lambda *_: 1, seed=0, slots=8, form="rollout", sl
 def closed(world, jobs):
     """Each job closes as soon as it is said to be over, as on a cluster."""
     while left := [job for job in jobs if not job.is_closed]:
-        world.until(lambda: any(job.over_at for job in left), 200)
+        world.until(lambda: any(job.over_at for job in left))
         for job in (one for one in left if one.over_at):
             world.close(job)
     return jobs
@@ -157,6 +157,13 @@ def test_a_job_waits_for_only_half_of_its_remaining_time():
     world.of_model("long", 4)
     world.run(8), world.join(8), world.run(3)
     assert 30 < world.finish(world.of_model("m", 20, deadline_s=60)) < 45
+
+
+def test_a_job_keeps_the_time_that_its_first_worker_needs_for_the_rest():
+    world = fleet_with(1, slowness=lambda worker: 1 if worker else 10_000)
+    world.of_model("long", 4)
+    world.run(8), world.join(8), world.run(3)
+    assert world.finish(world.of_model("m", 120, deadline_s=46)) < 46
 
 
 def test_an_urgent_job_that_only_a_new_worker_may_run_is_not_kept_waiting():

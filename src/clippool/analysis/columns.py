@@ -71,7 +71,16 @@ def _column(
         disputed=zeros + 2 * faint,
         extremes=(0.0, 1.0),
         is_bounded=True,
+        parts=side.parts and side.parts._replace(inside=side.parts.inside * _slope(side, estimate)),
     )
+
+
+def _slope(side: Side, column: Floats) -> float:
+    """How a column follows the tasks' scores, and so how far a worker that moves those has moved it."""
+    if not (is_known := side.trusted & ~np.isnan(column + side.estimate)).any():
+        return 0.0
+    apart = side.estimate[is_known] - side.estimate[is_known].mean()
+    return float(apart @ (column[is_known] - column[is_known].mean()) / (apart @ apart + TINY))
 
 
 def _end(part: Part, column: Side, way: int) -> float:
@@ -159,6 +168,7 @@ class Ratio:
             others=self._readings[1:],
             undecided=a.undecided | b.undecided,
             differing=a.differing | b.differing,
+            parts=a.parts and b.parts and a.parts.plus(b.parts, -ratio),
         )
 
     def over(self, part: Part) -> Found | None:

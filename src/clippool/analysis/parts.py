@@ -84,6 +84,7 @@ class Part(NamedTuple):
             others=column.others[:0],
             worker=np.zeros_like(column.worker),
             extremes=(0.0, 0.0),
+            parts=None,
         )
         return self.difference(nothing, column)
 

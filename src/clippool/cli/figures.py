@@ -72,3 +72,7 @@ def figures(
         ]
     ]
     render.print_table(("FIGURE", "OF", "TASKS", "ESTIMATE", "95% INTERVAL", "ONE REPORT'S EFFECT"), rows)
+    from clippool.analysis.compare import caveat_of
+
+    if caveat := caveat_of(job.result.unchecked_workers or ()):
+        print(f"unchecked: {caveat}")

@@ -40,6 +40,11 @@ class Parts(NamedTuple):
     def only(self, kept: Mask) -> "Parts":
         return self if count(kept) == len(kept) else Parts._make(own.compress(kept) for own in self)
 
+    def plus(self, other: "Parts", times: float) -> "Parts":
+        """Of these scores plus so many times another metric's."""
+        other = other._replace(share=0 * other.share, inside=times * other.inside)
+        return Parts._make(map(np.concatenate, zip(self, other, strict=True)))
+
     def of_shards(self, shards: Ints, among: int) -> "Parts":
         place = np.full(among, -1)
         place[shards] = np.arange(len(shards))
@@ -66,7 +71,6 @@ class Moves(NamedTuple):
         usual, start = whole[:, self.figure], found[:, self.figure]
         bias, odds = np.array([self.bias, -self.bias]), self.odds
         gap, room = Z_975 * bias / (usual * np.sqrt(odds) + TINY), np.maximum(bias, 0.0)
-        room *= _between(start / (usual + TINY), 1.0, gap, CLEAR, SHOWN)  # the rest may be its tasks' doing
         past_half = start * np.sqrt(np.maximum((1 + odds) / 2, 1.0))
         reach = bias + _between(past_half, usual * np.sqrt(1 + odds), gap, UNCLEAR, CLEAR)
         soft = np.minimum(np.sqrt(start * start + FOR_BIAS * FOR_BIAS * room * room), start + room)

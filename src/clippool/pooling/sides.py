@@ -39,6 +39,7 @@ class Side(NamedTuple):
     equal_groups: bool = False
     is_bounded: bool = True
     parts: Parts | None = None  # if any one of its workers may be wrong
+    unchecked: tuple[str, ...] = ()  # of a goal's baseline: the workers that its result names so
 
     def readings(self) -> list[tuple[Mask, Floats]]:
         """The shards that each believes, and their sizes. The likelier comes first."""

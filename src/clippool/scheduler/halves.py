@@ -6,7 +6,7 @@ has a say in who is barred. A worker goes on, and may be named as unchecked, if
 
 - the others have far fewer slots, or take far longer over this job's draws or its load;
 - the job has no affinity, and they have long had no slot for it;
-- it has waited for half of the time that the job had left;
+- it has waited for half of the time that the job had left, or only twice the time that it needs is left;
 - or the draw is a copy, or a retry that its last worker must leave to another.
 """
 
@@ -45,6 +45,7 @@ def adopt(state: State, job: Array, group: Array, runners: list[Runner], whose: 
     keys, firsts, place = np.unique(state.lots_of(job, group) * TAGS + tags, True, True)
     (lot, tag), job = np.divmod(keys, TAGS), job.take(firsts)
     state.lots.add(lot, tag, totals(place, counts + 1e-9, len(keys)))
+    state.lots.begun_at[lot] = (state.jobs.ends_at - state.jobs.deadline_s).take(job)
     has_half = state.lots.count(lot, tag) >= _halves(state, job, lot)
     state.lots.busiest[lot[has_half]], state.jobs.has_busiest[job[has_half]] = tag[has_half], True
 
@@ -108,7 +109,11 @@ def _bar(state: State, job: Array, lot: Array, is_sound: Array, now: float) -> N
     may_wait = (FAR_SMALLER * others >= least) & ~lots.is_lagging.take(lot)
     if now < state.began_at + RETURN_S and state.accounts.count > 1:
         may_wait |= jobs.was_begun.take(job) & (others == 0)
-    lots.barred[lot] = tag * (may_wait & (2 * now < lots.reached_at.take(lot) + jobs.ends_at.take(job)))
+    reached_at, ends_at, halves = lots.reached_at.take(lot), jobs.ends_at.take(job), _halves(state, job, lot)
+    rest_s = (reached_at - lots.begun_at.take(lot).clip(max=now)).clip(0) * (
+        2 - lots.supplied.take(lot) / halves
+    )
+    lots.barred[lot] = tag * (may_wait & (now < np.minimum((reached_at + ends_at) / 2, ends_at - 2 * rest_s)))
 
 
 def time_others(state: State, now: float) -> None:
@@ -182,6 +187,7 @@ def admit(state: State, rows: Array, worker: Array, is_sound: Array, now: float)
     draws, lots, flags = state.draws, state.lots, np.ones(len(rows), bool)
     job, lot, tag = draws.job.take(rows), state.lot_rows(rows), state.workers.tag.take(worker)
     sizes = (draws.family.take(rows) == 0) * (1 + state.reserved.size.take(draws.run.take(rows), mode="clip"))
+    lots.begun_at[lot] = np.minimum(lots.begun_at.take(lot), now)
     room = _halves(state, job, lot, more=1) - _counts(state, lot, tag)
     if not len(at := where((sizes > 0) & (room <= np.bincount(lot, sizes).take(lot)))):
         return flags

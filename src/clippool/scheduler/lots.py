@@ -30,6 +30,7 @@ class Lots(Arena):
     supplied = column(np.intp)  # those that have a score, or an open draw
     counters = column(np.int32, 0, DIGITS << DIGIT_BITS)
     busiest = column(np.intp)  # the tag of the last worker to reach its half
+    begun_at = column(np.float64, math.inf)
     reached_at = column(np.float64, math.inf)
     length_s = column(np.float64, math.inf)  # of that worker's draws
     helped_at = column(np.float64, -math.inf)  # when another last ran one

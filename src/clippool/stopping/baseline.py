@@ -1,6 +1,7 @@
 """A baseline's scores, which go into a job's spec when it is accepted. So its verdict needs no other job."""
 
 import base64
+import json
 import math
 import zlib
 from typing import Any
@@ -23,6 +24,7 @@ from clippool.pooling.survey import ABSURD_N
 # A third, which nodes before 0.8 ignore, has `by_shard`, `equal_groups` and `differing`, if any is set.
 # A fourth has `correction` as floats, if the baseline was corrected for age.
 # A fifth, which nodes before 0.17 ignore, has the columns of `parts`, if there are any.
+# A sixth then has `unchecked`, if there are any of those.
 _ROW = np.dtype(
     [
         *((name, "<f8") for name in ("estimate", "size", "low", "high")),
@@ -84,6 +86,8 @@ def packed(side: Side) -> str:
         streams.append(
             b"".join(own.astype(kind).tobytes() for own, kind in zip(side.parts, _PARTS, strict=True))
         )
+    if side.parts and side.unchecked:
+        streams.append(json.dumps(side.unchecked).encode())
     return base64.b64encode(b"".join(map(zlib.compress, streams))).decode()
 
 
@@ -111,8 +115,12 @@ def unpacked(spec: Spec) -> Side | None:
             columns.update(by_shard=bool(third[0]), equal_groups=bool(third[1]), differing=third[2:])
         if fourth := stream.unused_data:
             columns["correction"] = np.frombuffer((stream := zlib.decompressobj()).decompress(fourth), "<f8")
-        if stream.unused_data:
-            table = np.frombuffer(zlib.decompress(stream.unused_data), "<u8").reshape(len(_PARTS), -1)
+        if fifth := stream.unused_data:
+            table = np.frombuffer((stream := zlib.decompressobj()).decompress(fifth), "<u8").reshape(
+                len(_PARTS), -1
+            )
+            if stream.unused_data:
+                columns["unchecked"] = tuple(json.loads(zlib.decompress(stream.unused_data)))
             columns["parts"] = Parts._make(own.view(kind) for own, kind in zip(table, _PARTS, strict=True))
         sizes = np.frombuffer(rest, "<f8", len(rows) + 1)
         limit, unclipped = float(sizes[0]), np.maximum(size, sizes[1:])

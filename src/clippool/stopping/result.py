@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import TypeVar
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from clippool.model.errors import Invalid
@@ -36,6 +37,7 @@ def with_baseline(spec: Spec, baseline: Job, scores: Scores, doubted: Iterable[s
     pooled, side_of = pool_sides(*scores, str, arguments_of(baseline.spec) | {"doubted": doubted})
     if not (side := side_of(0, (low, high))):
         raise Invalid(f"stop.baseline: job {baseline.id} has no score that is believed")
+    side = side._replace(unchecked=tuple(result.unchecked_workers or ()))
     goal = replace(spec.stop, baseline_scores=packed(side), baseline_doubted=tuple(pooled.doubted_workers))
     return replace(spec, stop=goal)
 
@@ -90,6 +92,7 @@ def pool_to_goal(
         _bounded(result, earlier, spec.first_range, is_early),
         stop=stop,
         metrics=metrics,
+        unchecked_workers=sorted({*(result.unchecked_workers or ()), *rule.unchecked}) or UNSET,
     )
     if not is_early:
         return result

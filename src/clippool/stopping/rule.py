@@ -89,10 +89,17 @@ class Rule:
             self._version,
         )
 
+    @property
+    def unchecked(self) -> tuple[str, ...]:
+        """The baseline's workers that no other checked."""
+        return self._baseline.unchecked if self._baseline else ()
+
     @cached_property
     def _baseline(self) -> Side | None:
         side = unpacked(self.spec)
-        return side._replace(parts=None) if side and self._version < ONE_WORKER_VERSION else side
+        return (
+            side._replace(parts=None, unchecked=()) if side and self._version < ONE_WORKER_VERSION else side
+        )
 
     def _meets(self, size: int, shards: Ints, scores: Scores) -> bool:
         """Whether these of that look's shards meet the goal, were they all that it had planned."""
