@@ -6,18 +6,19 @@
 
 **Cause.** Past 2,000,000 rollouts a row stands for a block, and the blocks' size depends on the number of shards. When it changed, only complete shards were kept.
 
-**Fix.** `reblocking.py` sums the rows of unfinished shards into the new blocks. An old row that straddles two is split in pieces with its mean, so each shard keeps its count, mean and variance.
-A block names all of its workers, and a redo of any of them voids it. Rows are now inherited first and reblocked after, so `without_workers` keeps the lost draws and the other workers' scores, which was a known issue.
+**Fix.** If an unfinished shard has saved rollouts, the new job keeps the old one's rows, which its spec records as `rows_per_shard`. It may then have up to 4,000,000, twice as many as any other job.
+Beyond that, or while a node of 0.16 remains, it is refused, and told to finish the job at its own size first, which loses nothing.
+Rows are now inherited first and reblocked after, so `without_workers` keeps the lost draws and the other workers' scores, which was a known issue.
 
-| Option | Why not |
+**What failed.** The first fix summed the saved rollouts into the new blocks, and left the rest of a partly saved block unscored. It assumed that a shard's saved rollouts lie together, so that there would be few such blocks.
+It passed the script and the property test. But run to its end on a real cluster, the job had 45,811 to 49,249 rollouts unscored in three runs, and stayed open below its `min_coverage`.
+The property now also says that every rollout which was not saved will run. That code is in `experiments/summed_reblocking.patch`.
+
+| Other options | Why not |
 |---|---|
-| Keep the old job's layout in the new spec | A rollout's number has 21 bits, so it fails once the job doubles |
-| Fold unfinished shards into whole reports | Their other rollouts would never run: 15% of the script's job |
+| Fold unfinished shards into whole reports | Their other rollouts would never run |
 | Pack the saved scores into a shard's first blocks | Some indexes would run twice and others never, and an index may name a document |
-| Run a partly saved block again | It drops saved scores |
-
-**What it costs.** A block runs whole or not at all, so the unsaved rollouts of a partly saved block stay unscored, and the interval allows them any score. That is at most a block for each rollout that was running at the close.
-A job that had a large share of its rollouts in flight can therefore end short of `min_coverage`. `without_shards` runs such shards afresh.
+| Tell a worker which of a block's rollouts to skip | It would need no limit, but changes the grants, the folds and the progress |
 
 **Test.** `tests/scheduler/test_carried_on.py` cancels 200 random jobs, carries them on at other sizes, and checks each shard's figures and each rerun's listing.
 It also found that a `seeded` job in blocks dropped its lost draws even after it had proved not to be seeded, since `with_whole_reports` folded it as a seeded job with no task.

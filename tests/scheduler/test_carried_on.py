@@ -2,35 +2,44 @@
 
 import math
 from collections import Counter
+from functools import partial
 from random import Random
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from clippool.model import limits
 from clippool.model.causes import Cause
 from clippool.model.draws import DRAW, WAIVES, WITHDRAWN, Draws, Runner, Stage, merged
+from clippool.model.errors import Invalid
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.rollouts import Layout
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.summaries import Blocks, summed
 from clippool.protocol.consensus.inheriting import as_proved
-from clippool.protocol.consensus.taking_over import taken_over
+from clippool.protocol.consensus.reblocking import with_rows_of
+from clippool.protocol.consensus.taking_over import taken_over, with_all_taken
 from clippool.protocol.reports.drawn import drawn_of
 from clippool.protocol.reports.draws.sent import merged_draws, with_sent_packed
-from clippool.protocol.reports.draws.voiding import void_rows
 from clippool.protocol.reports.fold import folded
-from clippool.protocol.reports.values import RedoDecision, Reports
+from clippool.protocol.reports.values import Reports
 from tests.scheduler.agents import Agents
 from tests.scheduler.test_resumed import resume
-from tests.scheduler.test_summaries import begin, result_of, small_tables  # noqa: F401
+from tests.scheduler.test_summaries import begin, result_of, score_of, small_tables  # noqa: F401
 
 RUNNERS = [Runner(f"w{number}") for number in range(3)]
 
 
 def blocks_of(spec):
     return Blocks(Layout.of(spec).per_shard, spec.most_rollouts)
+
+
+def carried_on(spec, old, counted, known_format=15):
+    take = partial(taken_over, counted=counted, late=Reports(), old=old)
+    spec, taken = with_all_taken(spec, old, take, known_format)
+    return spec, taken.reports
 
 
 class Cancelled:
@@ -40,8 +49,9 @@ class Cancelled:
         size = random.choice([1, 4, 10, 30])
         self.spec = Spec(random.randint(2, 12), 60, rollouts_per_shard=size, task="t:run", seed=1, **spec)
         self.scores, self.lost, self._rows, blocks = {}, set(), [], blocks_of(self.spec)
+        shares = random.choice([[0, 0.6, 0.6, 1], [0, 0.6, 0.6, 1], [0, 1]])
         for shard in range(self.spec.shards):
-            done, graded = random.choice([0, 0.6, 0.6, 1]), random.choice([0, 0.8, 1, 1])
+            done, graded = random.choice(shares), random.choice([0, 0.8, 1, 1])
             for row in range(blocks.rows):
                 number, own = shard * blocks.rows + row, [(shard, index) for index in blocks.of(row)]
                 if draw := int(random.random() < 0.2):
@@ -63,12 +73,12 @@ class Cancelled:
         row = runner.key, number, draw, 1, 1, 0, 2.0, 0, len(trace), stage, cause, bool(trace), suspect
         self._rows.append((row, math.nan if score is None else score, trace))
 
-    def carried_on(self, **changes):
+    def carried_on(self, known_format=15, **changes):
         rows, scores, traces = ([one[at] for one in self._rows] for at in range(3))
         columns = np.array(rows, DRAW).tobytes(), np.array(scores).tobytes(), "".join(traces).encode()
         counted = Reports(draws=Draws(*columns, {one.key: one for one in RUNNERS}))
         spec = as_proved(replace(self.spec, from_job="old", **changes), counted.draws)
-        return spec, taken_over(spec, counted, Reports(), old=self.spec).reports
+        return carried_on(spec, self.spec, counted, known_format)
 
 
 def in_rows(spec, rows):
@@ -110,12 +120,11 @@ def test_every_saved_score_stays_and_every_rerun_is_listed(seed):
         check_figures(spec, taken, scores)
         done, listed = done_and_listed(spec, taken)
         assert scores.keys() <= done and old.lost | (saved.keys() - done) <= listed
+        assert done <= saved.keys()  # so all the others will run
         if blocks_of(spec) == blocks_of(old.spec):
-            assert done <= saved.keys() and listed <= old.lost | saved.keys() - done
-        else:  # and once more, from blocks that it did not run
-            again = replace(spec, shards=40)
-            check_figures(again, taken_over(again, taken, Reports(), old=spec).reports, scores)
-        kinds[blocks_of(spec) == blocks_of(old.spec)] += 1
+            assert listed <= old.lost | saved.keys() - done
+        check_figures(*carried_on(replace(spec, shards=40, rows_per_shard=0), spec, taken), scores)
+        kinds[bool(spec.rows_per_shard)] += 1
     assert len(kinds) == 2
 
 
@@ -144,32 +153,6 @@ def test_a_job_that_proved_not_to_be_seeded_is_carried_on_as_such():
     Submission.of(replace(spec, seeded=True)).check_same("new", spec)
 
 
-def test_a_block_of_several_workers_goes_with_any_of_them():
-    old = next(one for one in map(Cancelled, map(Random, range(99))) if one.spec.rollouts_per_shard == 10)
-    spec, taken = old.carried_on(shards=20)
-    draws, theirs = taken.draws, {key for key, (_, name) in old.scores.items() if name == "w2"}
-    are_void = void_rows(draws.array, draws.runners, [RedoDecision("r", [], [], without=["w2"])], 2)
-    left = in_rows(spec, draws.array[~are_void & (draws.array["stage"] == Stage.SCORED)])
-    again = taken_over(replace(spec, without_workers=["w2"]), taken, Reports(), old=spec).reports
-    assert any(one.source and "w2" in one.source.others for one in draws.runners.values())
-    assert not theirs & (left | done_and_listed(spec, again)[0])
-
-
-@pytest.mark.slow
-def test_a_leader_runs_the_blocks_that_have_no_saved_rollout():
-    world, job = begin()
-    world.until(lambda: len(job.counted()) >= 2)
-    had, draws = rollouts_in(job), job.draws()
-    assert not len(folded(job.spec, Reports(draws=draws), only_complete=True).array)
-    world.finish(later := resume(world, job, shards=13))
-    result = result_of(later)
-    assert had and result.rollouts + result.unscored == 13 * 30 and 0 < result.unscored < 2 * had
-
-
-def rollouts_in(job):
-    return folded(job.spec, Reports(draws=job.draws())).array["values"][:, 0, 2].sum()
-
-
 @pytest.mark.parametrize("changes", [{"rollouts_per_shard": 8, "top_ups": 2}, {"shards": 30}])
 def test_a_top_ups_inherited_rollouts_stay_beside_its_own_summaries(changes):
     """Its function gives one score more than it has seeds."""
@@ -188,7 +171,7 @@ def test_a_top_ups_inherited_rollouts_stay_beside_its_own_summaries(changes):
     taken = taken_over(second, Reports(draws=draws), Reports(), old=first).reports
     counted = replace(with_sent_packed(Layout.of(second), taken), draws=ran(second, 3, [0.4, 1.0]))
     third = replace(second, **changes)
-    taken = taken_over(third, counted, Reports(), old=second).reports
+    third, taken = carried_on(third, second, counted)
     reports = folded(third, replace(taken, draws=merged(taken.draws))).array  # in order, as a table has them
     scores = [0.1, 0.2, 0.3, 0.4, 1.0]
     assert reports["values"][:, 0] == pytest.approx(np.array([[0.4, 5 / np.var(scores, ddof=1), 5]] * 2))
@@ -214,3 +197,23 @@ def test_a_second_top_up_keeps_a_shard_that_has_inherited_rollouts_and_a_summary
     spec = replace(old, rollouts_per_shard=8, top_ups=2)
     counted = replace(with_sent_packed(Layout.of(old), stored), stamps=b"")  # as `Jobs._take_over` does
     assert taken_over(spec, counted, Reports(), old=old).shards == 5 / 8
+
+
+@pytest.mark.parametrize(("shards", "known_format"), [(20, 14), (400, 15)])
+def test_a_job_that_cannot_keep_the_rows_of_unfinished_shards_is_refused(monkeypatch, shards, known_format):
+    monkeypatch.setattr(limits, "MAX_KEPT_ROWS", 1000)
+    jobs = map(Cancelled, map(Random, range(99)))
+    old = next(one for one in jobs if one.spec.rollouts_per_shard == 10 and len(one.scores) % 10)
+    with pytest.raises(Invalid, match="Finish it first"):
+        old.carried_on(known_format, shards=shards)
+
+
+@pytest.mark.slow
+def test_a_larger_job_runs_just_the_rollouts_that_were_not_saved():
+    world, job = begin()
+    world.until(lambda: len(job.counted()) >= 2)
+    kept = with_rows_of(replace(job.spec, shards=13), job.spec)
+    world.finish(later := resume(world, job, shards=13, rows_per_shard=kept.rows_per_shard))
+    reports = folded(later.spec, Reports(draws=later.draws())).array["values"][:, 0]
+    means = [np.mean([score_of(shard, index) for index in range(30)]) for shard in range(13)]
+    assert reports[:, 0] == pytest.approx(means) and result_of(later).rollouts == 13 * 30

@@ -11,7 +11,7 @@ from clippool.model import limits
 from clippool.model.draws import Stage
 from clippool.model.provenance import EVERY_ROLLOUT
 from clippool.model.rollouts import Layout
-from clippool.protocol.consensus.taking_over import taken_over
+from clippool.protocol.consensus.taking_over import taken_over, with_all_taken
 from clippool.protocol.reports.fold import folded
 from clippool.protocol.reports.values import Reports
 from tests.scheduler.agents import Agents, except_first, having_run
@@ -102,7 +102,10 @@ def test_a_later_job_keeps_its_scores_and_open_draws_even_if_its_blocks_differ(s
     world.until(lambda: len(job.counted()) >= 30)
     draws, old = job.draws(), job.spec
     spec = replace(old, shards=shards, from_job=job.id)
-    taken = taken_over(spec, Reports(draws=draws), Reports(), old=old).reports
+    spec, taken = with_all_taken(
+        spec, old, lambda one: taken_over(one, Reports(draws=draws), Reports(), old=old), 15
+    )
+    taken = taken.reports
     complete = folded(old, Reports(draws=draws), only_complete=True).array
     before, after = folded(old, Reports(draws=draws)).array, folded(spec, taken).array
     assert 0 < len(complete) < len(before) and after["values"] == pytest.approx(before["values"])

@@ -7,6 +7,7 @@ MAX_ATTEMPT = 2**31 - 1
 MAX_WORKER_CHARS = 128
 MAX_URI_CHARS = 2048  # of a rollout's transcript
 MAX_SINGLE_ROLLOUTS = 2_000_000  # of a job that takes them one at a time
+MAX_KEPT_ROWS = 4_000_000  # of a `from_job` that keeps its earlier job's rows. Their numbers fit 22 bits
 MAX_LOST_DRAWS = 1_000  # of one rollout
 MAX_PAGE_ROLLOUTS = 20_000
 MAX_OTHER_WORKERS = 5_000  # of one report

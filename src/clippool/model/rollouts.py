@@ -19,6 +19,7 @@ from clippool.model.scores import Score
 from clippool.model.spec import Spec
 
 ROLLOUTS_FORMAT = 8  # an earlier release has no cells for them
+KEPT_ROWS_FORMAT = 15  # an earlier release ignores `rows_per_shard`
 MAX_BLOCKS = 4096  # of one shard
 
 # A packed rollout has one of these in place of each metric's n. No report can be taken for one.
@@ -92,6 +93,8 @@ class Layout(NamedTuple):
 
     @classmethod
     def of(cls, spec: Spec) -> "Layout":
+        if spec.rows_per_shard:
+            return cls(spec.shards, spec.rows_per_shard)
         per_shard = spec.most_rollouts or 0
         if per_shard and spec.shards * per_shard <= limits.MAX_SINGLE_ROLLOUTS:
             return cls(spec.shards, per_shard)

@@ -28,8 +28,7 @@ class RunnerIndex(dict[int, Runner]):
         self.update(new)
         self.versions = self.versions.union(one.version for one in new.values())
         for key, one in new.items():
-            for name in one.workers:
-                self._by_name.setdefault(name, []).append(key)
+            self._by_name.setdefault(one.name, []).append(key)
         if keys := [key for key, one in new.items() if one.runs_shards]:
             self._shard_keys = np.sort(np.append(self._shard_keys, np.array(keys, np.uint64)))
 

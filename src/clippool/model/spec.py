@@ -145,6 +145,8 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     # work is lost. Turn it on for an urgent job beside long rollouts. See journal/5602.
     preempts: bool = False
     budget: Budget | None = None  # by unit. Once any is spent, no more rollouts start
+    # Format 15. The service sets it if a `from_job` must keep its earlier job's rows. See `model.summaries`.
+    rows_per_shard: int = 0
 
 
 _written_assignment = vars(_Fields)["assignment"]

@@ -27,6 +27,7 @@ DECLARED_SCORES = ("score_on_timeout", "score_on_error")
 _WORKER_FIELDS = (*DECLARED_SCORES, "rollout_timeout_s", "cleanup_s", "max_running", "limits", "budget")
 _PLACING_FIELDS = ("needs", "group_needs", "preempts")
 _ROLLOUT_FIELDS = ("rollouts_per_shard", "max_rollouts_per_shard")
+_SET_BY_SERVICE = ("earlier_results", "top_ups", "rows_per_shard")
 # These say how much a job runs, where, and how it is pooled and shown. `takeover` has rules for some.
 _FREE_IN_FROM_JOB = {
     *_WORKER_FIELDS,
@@ -43,7 +44,8 @@ _FREE_IN_FROM_JOB = {
         "assignment",
         "own_scores",
     ),
-    *("labels", "shared_with", "from_job", "without_workers", "without_shards", "earlier_results", "top_ups"),
+    *("labels", "shared_with", "from_job", "without_workers", "without_shards"),
+    *_SET_BY_SERVICE,
 }
 # Any other field may define what a report measures, so a job must share it with its `from_job`.
 SHARED_WITH_FROM_JOB = tuple(name for name in Spec.__struct_fields__ if name not in _FREE_IN_FROM_JOB)
@@ -79,9 +81,9 @@ class Submission(NamedTuple):
     def parse(cls, body: bytes, *, was_accepted: bool = False) -> "Submission":
         """A spec that `was_accepted` before may have grown past the limit on its size since."""
         given = from_json(body, dict[str, Any])
-        # A copied spec has its two counts and a baseline's facts, but only the service may set them.
-        given.pop("earlier_results", None)
-        given.pop("top_ups", None)
+        # A copied spec has its counts and a baseline's facts, but only the service may set them.
+        for name in _SET_BY_SERVICE:
+            given.pop(name, None)
         if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
             given["stop"].pop("baseline_doubted", None)
@@ -123,7 +125,7 @@ class Submission(NamedTuple):
         """Raises `Conflict` unless this is the known job's spec, under the defaults of the format that
         accepted it."""
         asked = msgspec.structs.replace(
-            self.completed_from(known), earlier_results=known.earlier_results, top_ups=known.top_ups
+            self.completed_from(known), **{name: getattr(known, name) for name in _SET_BY_SERVICE}
         )
         if known.from_job and not known.seeded:  # its earlier job may have proved not to be
             asked = msgspec.structs.replace(asked, seeded=False)

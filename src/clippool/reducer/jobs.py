@@ -39,7 +39,7 @@ from clippool.protocol.admission.door import Door
 from clippool.protocol.admission.pacing import check_fits
 from clippool.protocol.consensus.inheriting import as_proved
 from clippool.protocol.consensus.state import State
-from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over
+from clippool.protocol.consensus.taking_over import TakenOver, losses_left_out, taken_over, with_all_taken
 from clippool.protocol.ingest.validation import out_of_range
 from clippool.protocol.job.closing import check_expected
 from clippool.protocol.job.costs import Heavy
@@ -454,7 +454,13 @@ class Jobs:
             listed, unknown = with_older_losses(old, counted)
             rows = (resumed := Resumed(taking, old)).rows(listed), resumed.rows(late)
             failed.add([*unknown, *losses_left_out(taking, old.spec, rows[0])])
-            taken = taken_over(taking, *rows, Outdated(old.outdated), old.spec, failed.packed)
+            taking, taken = with_all_taken(
+                taking,
+                old.spec,
+                lambda one: taken_over(one, *rows, Outdated(old.outdated), old.spec, failed.packed),
+                self._maps.current.known_format,
+            )
+            spec = replace(spec, rows_per_shard=taking.rows_per_shard)
             taken = taken._replace(failed=failed.packed if taken.failed is None else taken.failed)
             return spec, taken, task_code_of(old, taken.workers)
 

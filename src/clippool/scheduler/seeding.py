@@ -38,7 +38,7 @@ def describe(state: State, job: int, loaded: Loaded) -> None:
 
 
 def _keys(job: Array, rows: DrawRows) -> Array:
-    return job << 42 | rows["rollout"].astype(np.intp) << 21 | rows["draw"]
+    return job << 42 | rows["rollout"].astype(np.intp) << 20 | rows["draw"]
 
 
 def waive(state: State, job: Array, written: DrawRows) -> None:
@@ -70,10 +70,10 @@ def _withdraw(state: State, row: int) -> None:
         state.draws.rollout.item(row),
     )
     jobs.is_seeded[job] = jobs.unplanned[job] = 0
-    keys = distinct(np.append(state.take_waivers(job), job << 42 | rollout << 21 | draws.draw.item(row)))
+    keys = distinct(np.append(state.take_waivers(job), job << 42 | rollout << 20 | draws.draw.item(row)))
     rows = draws.add(len(keys))
     draws.job[rows], draws.worker[rows], draws.generation[rows] = job, draws.worker[row], jobs.generation[job]
-    draws.rollout[rows], draws.draw[rows] = keys >> 21 & 2**21 - 1, (keys & 2**21 - 1) + WITHDRAWAL_GAP
+    draws.rollout[rows], draws.draw[rows] = keys >> 20 & 2**22 - 1, (keys & 2**20 - 1) + WITHDRAWAL_GAP
     state.journal.write(rows, Stage.DENIED)["cause"] = WITHDRAWN
     draws.free(rows)
     shard = rollout // jobs.per_shard[job]

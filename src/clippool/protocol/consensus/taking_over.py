@@ -3,7 +3,7 @@
 import hashlib
 import io
 from collections import ChainMap
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 from clippool.model import limits
 from clippool.model.draws import Draws
 from clippool.model.provenance import Source, workers_of
-from clippool.model.rollouts import UNSCORED, Layout
+from clippool.model.rollouts import KEPT_ROWS_FORMAT, UNSCORED, Layout
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.protocol.consensus.carrying_on import in_new_cells, with_reruns_marked
 from clippool.protocol.consensus.inheriting import Inherited, in_new_numbers, inherited
-from clippool.protocol.consensus.reblocking import needs_reblocking, reblocked
+from clippool.protocol.consensus.reblocking import Unfinished, needs_reblocking, reblocked, with_rows_of
 from clippool.protocol.consensus.state import column_ranges
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws.sent import as_rows, only
@@ -62,6 +62,18 @@ def losses_left_out(spec: Spec, old: Spec, counted: Reports) -> Losses:
     are_out = ~are_taken_over(spec, shards, keys, counted.names) & (shards < spec.shards)
     are_out &= are_taken_over(replace(spec, without_workers=None), shards, keys)
     return losses_listed_in(shards[are_out], keys[are_out], counted.names, set(spec.without_workers))
+
+
+def with_all_taken(
+    spec: Spec, old: Spec, take: Callable[[Spec], TakenOver], known_format: int
+) -> tuple[Spec, TakenOver]:
+    """The job keeps the old one's rows if its own blocks could not hold the saved rollouts."""
+    try:
+        return spec, take(spec)
+    except Unfinished:
+        if known_format < KEPT_ROWS_FORMAT or not (kept := with_rows_of(spec, old)):
+            raise
+    return kept, take(kept)
 
 
 def taken_over(
