@@ -28,6 +28,7 @@ from clippool.protocol.reports.values import Reports
 from tests.scheduler.agents import Agents
 from tests.scheduler.test_resumed import resume
 from tests.scheduler.test_summaries import begin, result_of, score_of, small_tables  # noqa: F401
+from tests.scheduler.world import World, steady
 
 RUNNERS = [Runner(f"w{number}") for number in range(3)]
 
@@ -217,3 +218,13 @@ def test_a_larger_job_runs_just_the_rollouts_that_were_not_saved():
     reports = folded(later.spec, Reports(draws=later.draws())).array["values"][:, 0]
     means = [np.mean([score_of(shard, index) for index in range(30)]) for shard in range(13)]
     assert reports[:, 0] == pytest.approx(means) and result_of(later).rollouts == 13 * 30
+
+
+@pytest.mark.slow
+def test_a_leader_deals_the_highest_rows_that_a_job_may_keep():
+    (world := World(steady(0.2), turn_s=0.05)).worker(50)
+    world.audit, world.is_checked, size = lambda: None, False, limits.MAX_KEPT_ROWS // 1000
+    groups = {str(shard): [shard] for shard in range(1000)}
+    job = world.submit(1000, size, rows_per_shard=size, groups=groups)
+    world.run(2)
+    assert 2**21 < max(rollout for rollout, _ in job.rows) < limits.MAX_KEPT_ROWS

@@ -16,7 +16,7 @@ from clippool.scheduler.columns import Array, are_first, before, where
 from clippool.scheduler.state import State
 from clippool.stopping import looks_of, order_of
 
-GROUP_SHIFT = 21  # a *card* has a rollout's number in so many bits, and its group above them
+GROUP_SHIFT = 22  # a *card* has a rollout's number in so many bits, and its group above them
 ROLLOUT_BITS = (1 << GROUP_SHIFT) - 1
 BLOCK_SHARDS, MIN_BLOCKS = 32, 4
 PACK_CARDS = 8192  # are shuffled at a time, unless a block has more
