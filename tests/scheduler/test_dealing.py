@@ -146,13 +146,14 @@ def test_a_job_runs_only_on_workers_of_its_owner_and_version():
     world = World(steady(0.2))
     for name, info in {"any": {}, "a": {"team": "a"}, "b2": {"team": "b", "task_version": "2"}}.items():
         world.worker(2, name, code="2", **info)
+    world.worker(1, "b3", code="2", team="b", task_version="3")
     world.run(0.2)
     jobs = []
-    for fields in {"owner": "a"}, {"owner": "b"}, {"task_version": "2"}, {"without_workers": ["any"]}:
+    for fields in {"owner": "a"}, {"owner": "b"}, {"task_version": "3"}, {"without_workers": ["any"]}:
         jobs.append(world.submit(20, **fields))
         assert world.scheduler.live_workers(jobs[-1].token, world.now) == 2 - ("task_version" in fields)
         world.finish()
-    assert [runners_of(world, job) for job in jobs] == [{"any", "a"}, {"any", "b2"}, {"b2"}, {"a", "b2"}]
+    assert [runners_of(world, job) for job in jobs] == [{"any", "a"}, {"any", "b2"}, {"b3"}, {"a", "b2"}]
 
 
 def test_a_banned_worker_loses_its_draws_and_their_ages_until_it_is_cleared():
