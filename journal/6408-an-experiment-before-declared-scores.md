@@ -22,11 +22,11 @@ These were reasoned out, and not built.
 
 **Fix.** A worker that keeps back three alike failures, and has nothing to start, asks its leader for a *trial*, which never counts. The request is a field of the event that keeps an end back, and older leaders ignore it.
 The trial runs in the old process. If it scores, the failures stand. After three that fail alike, the process is replaced, and the failures are still kept back.
-They stand if the new process first fails alike, as the manual always said, and are lost if it first scores. With no trial, as past a budget, three or more failures that no score followed are lost, so the interval holds both readings.
+They stand if the new process first fails alike, as the manual always said, and are lost if it first scores. With no trial, as past a budget, three or more errors that no score followed are lost, so the interval holds both readings.
 
 Streaks are now kept for each kind of error, so a device that fails from two lines is found, and a score clears only the failures that came before its start. A block that counted a spoilt process's failure is lost whole.
 
 **Cost.** A sound job whose last three or more rollouts on a process fail alike runs one more rollout, or four if all fail, and waits for them. That happens once for each worker and kind of error.
-Time-outs are not kept back, since each trial would take a whole time limit.
+Time-outs get the same experiment, since a device may hang. But with no trial they stand, because they come last in any job.
 
 **Test:** `tests/scheduler/test_spoilt_processes.py`.

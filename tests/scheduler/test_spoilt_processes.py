@@ -6,6 +6,7 @@ import pytest
 
 from clippool.model import limits
 from clippool.model.causes import Cause
+from clippool.scheduler import trials
 from clippool.wire.fleet import Happened
 from clippool.worker.messages import Ended
 from tests.scheduler.agents import TASK, Agents, losses_of
@@ -14,6 +15,8 @@ from tests.scheduler.scripts import result_of
 pytestmark = pytest.mark.slow
 
 ERROR = Ended(0, 0, Happened.FAILED, [], Cause.ERROR, "OSError", "OSError at device.py:1")
+HANG = Ended(0, 0, Happened.FAILED, [], Cause.TIMEOUT, "timed out", "a time-out")
+LIMIT = {"score_on_error": None, "rollout_timeout_s": 4, "score_on_timeout": 0}
 
 
 def run(draw, slots=32, shards=30, per_shard=1, **fields):
@@ -22,7 +25,7 @@ def run(draw, slots=32, shards=30, per_shard=1, **fields):
         [slots], "rollout", lambda _, shard, *__: draw(max(worker.virtual._processes), shard), turn_s=0.1
     )
     [worker] = world.workers
-    job = world.submit(shards, per_shard, score_on_error=0, value_range=(0, 1), **fields)
+    job = world.submit(shards, per_shard, value_range=(0, 1), **{"score_on_error": 0} | fields)
     if per_shard > 1:
         world.audit = lambda: None  # it knows no blocks
     world.finish()
@@ -41,6 +44,25 @@ def test_slow_failures_of_the_agents_own_at_a_jobs_end_widen_nothing(failing):
     world, job = run(lambda _, shard: (ERROR, 4) if shard < failing else (1.0, 1))
     assert result_of(job).plain_mean == pytest.approx(1 - failing / 30) and not losses_of(job)
     assert world.rollouts <= 30 + 4
+
+
+def test_a_device_that_hangs_earns_one_declared_score():
+    _, job = run(lambda process, _: (HANG, 4) if process == 1 else (1.0, 1), **LIMIT)
+    assert result_of(job).plain_mean == pytest.approx(29 / 30)
+
+
+@pytest.mark.parametrize("has_trials", [True, False])
+def test_time_outs_that_come_last_widen_nothing(has_trials, monkeypatch):
+    if not has_trials:
+        monkeypatch.setattr(trials, "_answer", lambda *_: None)
+    _, job = run(lambda _, shard: (HANG, 4) if shard < 6 else (1.0, 1), **LIMIT)
+    assert result_of(job).plain_mean == pytest.approx(24 / 30) and not losses_of(job)
+
+
+def test_a_run_of_errors_that_no_trial_can_test_is_in_doubt(monkeypatch):
+    monkeypatch.setattr(trials, "_answer", lambda *_: None)
+    _, job = run(lambda process, shard: (ERROR, 4) if process == 1 and shard < 6 else (1.0, 1))
+    assert losses_of(job)["error"] >= 5
 
 
 def test_random_failures_are_seldom_taken_for_a_fault():

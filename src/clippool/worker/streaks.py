@@ -8,7 +8,8 @@ is queued, the worker asks its leader for a trial.
 - A probe scores: the process is sound, and the suspects failed by themselves.
 - Enough probes fail alike: the process is replaced. The suspects failed by themselves if the new one first
   fails alike too. If it first scores, they are lost.
-- No probe comes: a run of suspects is lost, so that the interval holds whichever was so.
+- No probe comes: a run of errors is lost, so that the interval holds whichever was so. Time-outs stand, since
+  they come last in any job.
 """
 
 import math
@@ -17,6 +18,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from clippool.model.causes import Cause
 from clippool.wire.fleet import Happened
 from clippool.worker.draw import Draw
 from clippool.worker.lanes import Lane, Process
@@ -80,7 +82,8 @@ class Streaks:
             streak.wanted -= 1 if process.running or process.waiting else math.ceil(self._least / MIN_PROBES)
             streak.probed_at = max(streak.probed_at, started_at)
         streak.busy_at, streak.longest_s = now, max(streak.longest_s, at - started_at)
-        if draw.brief.on_error and streak.may_blame and not is_first and signature not in self._harmless:
+        declared = draw.brief.on_timeout if _has_timed_out(draw) else draw.brief.on_error
+        if declared and streak.may_blame and not is_first and signature not in self._harmless:
             streak.suspects.append(draw)
 
     def find_spoilt(self) -> None:
@@ -125,7 +128,9 @@ class Streaks:
             if asks and is_untold and now < failed_at + LOAD_S:
                 streak.busy_at = now
             elif now > streak.busy_at + (TRIAL_S if asks else PROBE_S):
-                run = [one for one in suspects if _ended_at(one) > streak.scored_at]
+                run = [
+                    one for one in suspects if _ended_at(one) > streak.scored_at and not _has_timed_out(one)
+                ]
                 self._release(streak, suspects if streak.is_spoilt else run * (len(run) >= MIN_PROBES), now)
         for draw in streak.suspects:
             self._keep_back(draw, now + SIGNAL_S)
@@ -146,6 +151,10 @@ class Streaks:
         (streaks := self._open[streak.process.lane]).remove(streak)
         if not streaks:
             del self._open[streak.process.lane]
+
+
+def _has_timed_out(draw: Draw) -> bool:
+    return bool(draw.end and draw.end.cause is Cause.TIMEOUT)
 
 
 def _ended_at(draw: Draw) -> float:
