@@ -30,3 +30,6 @@ Streaks are now kept for each kind of error, so a device that fails from two lin
 Time-outs get the same experiment, since a device may hang. But with no trial they stand, because they come last in any job.
 
 **Test:** `tests/scheduler/test_spoilt_processes.py`.
+
+**What failed.** The first version counted probes only for their own kind of error, and waited for each kind to come again. An independent test of this change, run by a model, gave it 40 rollouts that all fail in three ways of their own
+(`worker-trials-never-end`). Failed trials became suspects that asked for more, and the job was still open after 70 s. Now a failed probe counts against every kind, and six trials that fail in a new process settle them all. Such a job runs nine trials at most.

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.causes import Cause
@@ -63,6 +64,18 @@ def test_a_run_of_errors_that_no_trial_can_test_is_in_doubt(monkeypatch):
     monkeypatch.setattr(trials, "_answer", lambda *_: None)
     _, job = run(lambda process, shard: (ERROR, 4) if process == 1 and shard < 6 else (1.0, 1))
     assert losses_of(job)["error"] >= 5
+
+
+@pytest.mark.parametrize("kinds", [2, 3, 10])
+@pytest.mark.parametrize("is_random", [True, False])
+def test_a_job_that_fails_in_several_ways_of_its_own_ends_after_a_few_trials(kinds, is_random):
+    def draw(_, shard):
+        kind = random.randrange(kinds) if is_random else shard % kinds
+        return replace(ERROR, signature=f"error {kind}"), 1
+
+    random = Random(kinds)
+    world, job = run(draw, 64, shards=60)
+    assert result_of(job).plain_mean == 0 and not losses_of(job) and world.rollouts <= 60 + 9
 
 
 def test_random_failures_are_seldom_taken_for_a_fault():

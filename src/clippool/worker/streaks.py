@@ -6,8 +6,8 @@ further failures are *suspects*, whose ends are kept back. Draws that begin late
 is queued, the worker asks its leader for a trial.
 
 - A probe scores: the process is sound, and the suspects failed by themselves.
-- Enough probes fail alike: the process is replaced. The suspects failed by themselves if the new one first
-  fails alike too. If it first scores, they are lost.
+- Enough probes fail: the process is replaced. The suspects failed by themselves if the new one first
+  fails alike, or keeps failing. If it first scores, they are lost.
 - No probe comes: a run of errors is lost, so that the interval holds whichever was so. Time-outs stand, since
   they come last in any job.
 """
@@ -26,6 +26,7 @@ from clippool.worker.messages import SIGNAL_S
 
 MIN_PROBES, MAX_PROBES = 3, 32  # and as many as its slots, since a mistake would cost about that many draws
 PROBES_OF_HARMLESS = 64  # for a kind of error that a process has been seen to outlive
+MAX_OTHERS = 6  # trials of a new process that fail in other ways, before it is held to do no better
 MAX_KINDS = 1000
 PROBE_S, TRIAL_S, LOAD_S = 2.0, 2.5, 300.0  # the waits for a probe: queued, asked for, and behind a load
 
@@ -40,6 +41,7 @@ class _Streak:
     wanted: float  # further probes
     may_blame: bool
     is_spoilt: bool = False
+    others: int = 0  # as in MAX_OTHERS
     probed_at: float = -math.inf  # the start of the last probe that was wanted
     scored_at: float = -math.inf  # by a draw that began before it
     busy_at: float = -math.inf  # when a probe was last running, or about to
@@ -70,17 +72,24 @@ class Streaks:
     def note_failure(self, process: Process, draw: Draw, signature: str, at: float, now: float) -> None:
         streaks, started_at = self._open.get(process.lane, []), draw.started_at or 0
         is_first = not any(one.process is process for one in streaks)
-        alike = [one for one in streaks if one.signature == signature]
-        if not (streak := next((one for one in alike if one.process is process), None)):
-            earlier = [one for one in alike if one.process.id < process.id]
+        weight = 1 if process.running or process.waiting else math.ceil(self._least / MIN_PROBES)  # a trial's
+        is_own = any(one.process is process and not one.may_blame for one in streaks)
+        for one in [*streaks]:
+            is_alike = one.signature == signature
+            if one.process.id < process.id and (is_alike or one.is_spoilt):
+                one.others += not process.running
+                if is_alike or one.others >= MAX_OTHERS:
+                    is_own |= one.is_spoilt
+                    self._close(one, [], now)
+            elif one.process is process and started_at >= one.since and one.wanted > 0:
+                one.wanted -= weight * (is_alike or signature not in self._harmless)
+                one.probed_at = max(one.probed_at, started_at)
+        if not (
+            streak := next((s for s in streaks if (s.process, s.signature) == (process, signature)), None)
+        ):
             wanted = PROBES_OF_HARMLESS if signature in self._harmless else self._least
-            streak = _Streak(process, signature, at, wanted, not any(one.is_spoilt for one in earlier))
-            for one in earlier:
-                self._close(one, [], now)
+            streak = _Streak(process, signature, at, wanted, not is_own)
             self._open.setdefault(process.lane, []).append(streak)
-        elif started_at >= streak.since and streak.wanted > 0:  # trials come singly, and so count for more
-            streak.wanted -= 1 if process.running or process.waiting else math.ceil(self._least / MIN_PROBES)
-            streak.probed_at = max(streak.probed_at, started_at)
         streak.busy_at, streak.longest_s = now, max(streak.longest_s, at - started_at)
         declared = draw.brief.on_timeout if _has_timed_out(draw) else draw.brief.on_error
         if declared and streak.may_blame and not is_first and signature not in self._harmless:
