@@ -11,3 +11,11 @@ An independent test of [the rule for one wrong worker](6300-checked-by-another.m
 | `machines-waits-past-its-deadline` | A job ended incomplete beside an idle worker | It waited for half of its remaining time, whatever the rest needed | It keeps twice the time that the first worker needs |
 
 The tests are in `tests/analysis/test_figures.py`, `tests/pooling/test_one_worker.py` and `tests/scheduler/test_halves.py`.
+
+It then found two more.
+
+- **A broken machine with two workers ran both halves** (`machines-two-workers-on-one-machine`), so 4 of 16 jobs were final at 0. A claim's second worker now comes from another zone, unless the other zones have under a third of the slots.
+  Counting halves by zone was not chosen: a fleet on one host, or nearly all in one zone, would have had no halves at all. The interval still makes room for one worker, and not for one zone.
+- **A worker that always raised `RetryLater` stalled a job** (`machines-retry-later-stalls-job`). A draw that another worker has refused may now go to the one that has its half.
+
+Two broken workers in different zones can still share a checkpoint, which vetting's five peers often caught. That is in the known issues.

@@ -6,8 +6,11 @@ from random import Random
 import pytest
 
 from clippool.model.stop import Goal
+from clippool.wire.fleet import Happened
 from tests.scheduler.agents import FORMS
 from tests.scheduler.evaluations import result_of
+from tests.scheduler.fleet import Run
+from tests.scheduler.scripts import Script
 from tests.scheduler.sweeps import Fleet
 
 
@@ -102,6 +105,24 @@ def test_under_a_low_max_running_the_halves_are_run_in_turn():
     world.load_s, began = lambda *_: 1, world.now
     jobs = sweep(world, 8, shards=20, max_running=2)
     assert max(job.over_at for job in jobs) - began < 1.5 * 8 * 40 / 2 / 4 and len(world.loads) <= 18
+
+
+@pytest.mark.parametrize("zones", ["aabb", "abba", "aabc", "aaaa"])
+def test_the_halves_of_a_checkpoint_are_run_in_two_zones_if_there_are_two(zones):
+    """A machine's workers share a zone, and break together."""
+    world = fleet_with(4)
+    workers = world.scheduler._state.workers
+    for row in workers.key.nonzero()[0]:
+        workers.zone[row] = ord(zones[int(workers.info[row].name[1:])])
+    for job in sweep(world):
+        assert largest_share(job) <= 0.5
+        assert len({zones[int(name[1:])] for name in supplied(job)}) >= min(len({*zones}), 2)
+
+
+def test_a_worker_that_refuses_every_draw_holds_up_no_job():
+    later = Run(0.01, (), Happened.HANDED_BACK, retry_s=1)
+    world = Script([4] * 2, lambda worker, _: later if worker else 0.2, turn_s=0.05)
+    assert world.finish(world.submit(80)) < 30
 
 
 def test_each_set_of_needs_is_split():

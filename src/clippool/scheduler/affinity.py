@@ -7,6 +7,7 @@ load: a claim that lacks a server, or one that has loaded somewhere and whose qu
 job, as `halves` says, so a new claim wants two servers, and a sweep loads each checkpoint twice. A claim is
 *owed* its second half once a worker is barred from it. If nobody serves it then, it comes before other
 owners' claims. Otherwise an owner whose share is one worker would begin all its jobs, and finish none.
+Workers of one zone may break together, so the second comes from another if it can.
 
 A worker leaves a claim that it serves only for one that is worth a load, and that
 
@@ -57,6 +58,15 @@ class _View:
         self._withheld = np.maximum(waiting.take(job) - most, 0)
         most = totals(plan.claim, np.minimum(jobs.busy + waiting, jobs.max_running).take(own), size)
         self.wanted = most  # slots
+        slots, zone = (
+            plan.state.workers.slots.take(workers),
+            np.unique(plan.state.workers.zone.take(workers), return_inverse=True)[1],
+        )
+        self.has_other_zones, near = (
+            np.zeros(plan.state.workers.capacity, bool),
+            np.bincount(zone, slots).take(zone),
+        )
+        self.has_other_zones[workers] = halves.FAR_SMALLER * (slots.sum() - near) >= near
         self.most_running = totals(plan.claim, jobs.max_running.take(own) * (waiting.take(own) > 0), size)
         self.left = self.waiting + totals(plan.claim, jobs.busy.take(own), size)
 
@@ -125,6 +135,15 @@ class _Plan:
         self._is_behind = ~self._has_loaded & (
             totals(self.claim, loads.are_behind(state, own, now), size) > 0
         )
+        own = np.concatenate([where(self._serves), self.bars[1]])
+        claims = np.append(
+            self._held.compress(self._serves), self.keys.searchsorted(jobs.affinity.take(self.bars[0]))
+        )
+        self._zones = np.array(
+            [np.full(size, ~np.uint64(0)), np.zeros(size, np.uint64)]
+        )  # the least and the most
+        np.minimum.at(self._zones[0], claims, workers.zone.take(own))
+        np.maximum.at(self._zones[1], claims, workers.zone.take(own))
         self._plain = where(is_plain & (supply > 0))
         self._plain_holds = totals(jobs.owner, jobs.busy * is_plain, owners)
         self.moves = self._spared = 0
@@ -180,6 +199,13 @@ class _Plan:
         np.add.at(
             self._holds, view.owner.take(held), workers.slots.take(own) * (self._serves.take(own) & ~is_lent)
         )
+
+    def _are_too_near(self, view: _View, worker: Array | int, claim: Array | int) -> Array:
+        """Whether only that worker's zone has run that claim, while other zones could check it."""
+        zone = self.state.workers.zone[worker]
+        is_alone = (self._zones[0, claim] == zone) & (self._zones[1, claim] == zone)
+        flags: Array = is_alone & view.has_other_zones[worker] & (self._held[worker] != claim)
+        return flags
 
     def _are_worth(self, view: _View, idle_s: float = 0) -> Array:
         """By claim. A guess may be wrong, so one that has been idle for a load's time joins any queue."""
@@ -246,7 +272,9 @@ class _Plan:
                 continue
             if not is_worth.any():
                 return
-            is_worth &= view.has_work_for(worker)
+            is_worth &= view.has_work_for(worker) & ~self._are_too_near(
+                view, worker, np.arange(len(is_worth))
+            )
             if unfit := state.strikes.unfit.get(worker):
                 is_worth &= ~np.isin(view.head, list(unfit))
             if is_worth.any():
@@ -294,6 +322,7 @@ class _Plan:
         )
         own = own.compress(~workers.is_pinned.take(own) & ~self._is_behind[claim])
         own = own.compress((self._counts & view.have_work(np.full(workers.capacity, claim))).take(own))
+        own = own.compress(~self._are_too_near(view, own, claim))
         held, slots, holds = self._held.take(own), workers.slots.take(own), self._holds[view.owner[claim]]
         is_same, lead = view.owner.take(held) == view.owner[claim], view.priority[claim] - view.priority[held]
         stayed_s = self._stayed_s.take(own)
@@ -319,6 +348,10 @@ class _Plan:
         self._holds[view.owner[claim]] += workers.slots[worker] * ~self._is_owed[claim]
         self._slots[claim] += workers.slots[worker]
         self._servers[claim] += 1
+        self._zones[:, claim] = (
+            min(self._zones[0, claim], zone := workers.zone[worker]),
+            max(self._zones[1, claim], zone),
+        )
         self.moves += 1
 
 

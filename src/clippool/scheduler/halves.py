@@ -7,7 +7,7 @@ has a say in who is barred. A worker goes on, and may be named as unchecked, if
 - the others have far fewer slots, or take far longer over this job's draws or its load;
 - the job has no affinity, and they have long had no slot for it;
 - it has waited for half of the time that the job had left, or only twice the time that it needs is left;
-- or the draw is a copy, or a retry that its last worker must leave to another.
+- or the draw is a copy, or a retry that its last worker has refused or must leave to another.
 """
 
 import numpy as np
@@ -169,6 +169,11 @@ def are_kept_back(state: State, rows: Array) -> Array:
     """Whether each draw is kept from some worker."""
     draws, workers = state.draws, state.workers
     flags: Array = state.lots.barred.take(state.lot_rows(rows)) > 0
+    is_refused = draws.shuns_until.take(rows) > -np.inf  # by `RetryLater`, unless it failed
+    flags &= ~(
+        is_refused
+        & (workers.tag.take(draws.loser.take(rows)) != state.lots.barred.take(state.lot_rows(rows)))
+    )
     if len(at := where(flags & (draws.has_failed.take(rows) | (draws.deaths.take(rows) > 0)))):
         has_returned = np.isin(workers.tag.take(draws.loser.take(rows[at])), workers.tag[workers.is_linked])
         flags[at] = ~(draws.has_failed.take(rows[at]) | has_returned)
