@@ -1,6 +1,6 @@
 # Summaries count scores that are outside the range
 
-Found by an independent test of the core under faults and load, run by a model, on 0.16.0. It is not fixed.
+Found by an independent test of the core under faults and load, run by a model, on 0.16.0.
 
 ## How it showed
 
@@ -11,4 +11,6 @@ A job of 2,000,100 rollouts gave 0.714 [0.684, 0.728]. Jobs that keep each rollo
 
 Only the leader checks a range, in `scores.fail_unfit`, and it hears only a summary's mean. A `Brief` has no range, so a worker cannot check the scores that it sums.
 
-[A test](../tests/known_issues/test_summed_rows.py) is expected to fail.
+[A test](../tests/scheduler/test_summed_ranges.py) failed before the fix.
+
+**Fix.** Such a job's brief has its ranges. A block tries the rollout again, and a shard function's worker sends the score itself, which the leader refuses as in any job. A worker of 0.16 still counts it.

@@ -144,7 +144,15 @@ def test_a_second_run_under_one_id_runs_no_sample(options, client, name):
     first = clippool.inspect.run(passages(), name, client=client, **options).wait(120)
     assert first.spec.params["model"] == MODEL
     fingerprints = {"samples", "answers", "inputs", "settings", "solver", "options", "limits", "timeouts"}
-    assert set(first.spec.params) == {"model", "reducer", *fingerprints}
+    assert set(first.spec.params) == {
+        "model",
+        "reducer",
+        "checkpoint",
+        "addresses",
+        "cluster_order",
+        "contents",
+        *fingerprints,
+    }
     with pytest.raises(clippool.Conflict, match="exist_ok"):
         clippool.inspect.run(passages(), name, client=client, **options)
     with pytest.raises(clippool.Conflict, match="differs in params"):

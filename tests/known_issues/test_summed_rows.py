@@ -1,11 +1,8 @@
 """Open bugs of rows that stand for several rollouts. See journal/6601 to 6605."""
 
-import itertools
-
 from clippool.model import limits
 from tests.known_issues.test_bounds import known
 from tests.scheduler.agents import Agents
-from tests.scheduler.scripts import result_of
 
 
 def in_blocks(monkeypatch, slots, draw, **spec):
@@ -15,14 +12,6 @@ def in_blocks(monkeypatch, slots, draw, **spec):
     world = Agents(slots, "rollout", draw, turn_s=0.05)
     world.audit = lambda: None
     return world, world.submit(4, 100, **spec)
-
-
-@known("only the leader checks the range, and it hears only a block's mean")
-def test_a_score_outside_the_range_does_not_count_in_a_block(monkeypatch):
-    scores = itertools.chain([-1.0], itertools.repeat(1.0))
-    world, job = in_blocks(monkeypatch, [2], lambda *_: (next(scores), 0.05))
-    world.finish()
-    assert result_of(job).plain_mean == 1
 
 
 @known("a budget recalls only grants that have not begun, and a block runs all of its rollouts")

@@ -97,6 +97,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     jobs, spec, per_shard = state.jobs, loaded.spec, Layout.of(loaded.spec).per_shard
     names, on_error = tuple(spec.metrics or ()), _by_name(spec, spec.score_on_error)
     params = msgspec.json.encode(spec.params)
+    ranges = [(spec.metric_ranges or {})[name] for name in spec.metric_names] or [spec.value_range]
     brief = Brief(
         loaded.id,
         spec.rollout_seed,
@@ -112,6 +113,7 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
         parity=(policy.data, policy.parity) if (policy := spec.policy).kind == "parity" else None,
         max_attempts=spec.max_attempts,
         affinity=spec.affinity,
+        ranges=tuple(ranges) if has_blocks(spec) else (),
         owner=key_of(loaded.owner) if loaded.owner else 0,
         priority=spec.priority,
     )
@@ -135,7 +137,6 @@ def _describe(state: State, job: int, loaded: Loaded) -> None:
     groups, limit = list(spec.groups or [""]), spec.rollout_timeout_s or 0
     own = state.groups.reserve(job, len(groups))
     state.groups.timeout_s[own] = [limit.get(one, 0) for one in groups] if isinstance(limit, dict) else limit
-    ranges = [(spec.metric_ranges or {})[name] for name in spec.metric_names] or [spec.value_range]
     most = math.nextafter(MAX_ESTIMATE, 0)
     lows, highs = zip(*(one or (-most, most) for one in ranges), strict=True)
     own = state.moments.reserve(job, len(groups) * len(ranges))

@@ -33,6 +33,7 @@ generator, which starts no rollout before its grant.
 """
 
 import struct
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Annotated
 
@@ -194,6 +195,14 @@ class Brief(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     affinity: str | None = None
     owner: int = 0  # its key. With the next, a worker ranks the jobs of its different tasks
     priority: int = 0
+    # Of each metric, by sorted name, if the leader hears only summaries and so cannot check each score
+    ranges: tuple[tuple[float, float] | None, ...] = ()
+
+    def is_out_of_range(self, scores: Sequence[float | None]) -> bool:
+        pairs = zip(scores, self.ranges, strict=False)
+        return any(
+            ends and score is not None and (score < ends[0] or score > ends[1]) for score, ends in pairs
+        )
 
     @property
     def blocks(self) -> Blocks:

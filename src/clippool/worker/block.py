@@ -45,6 +45,9 @@ class Block:
         """Of its last draw. Returns its own end, unless it goes on."""
         if verdict := self.seated.verdict:
             return verdict
+        if end.kind is Happened.SCORED and self._brief.is_out_of_range(end.scores):
+            why = f"its scores {end.scores} are outside the value_range"
+            end = replace(end, kind=Happened.LOST, scores=[], cause=Cause.ERROR, trace=why)
         declared = {Cause.ERROR: self._brief.on_error, Cause.TIMEOUT: self._brief.on_timeout}.get(end.cause)
         if end.kind is Happened.SCORED:
             self._add(end.scores, True)

@@ -185,6 +185,8 @@ class ShardCall(Draw):
         own = self._scores[block.start - self._first : None if is_last else block.stop - self._first]
         if len(own) == len(block) == 1:
             end = Ended(0, at, _SCORED, own[0], *self._fault)
+        elif unfit := next(filter(self.brief.is_out_of_range, own), None):
+            end = Ended(0, at, _SCORED, unfit)  # which the leader takes for an error, as it would any other
         else:
             end = summary_at(at, summed(own, self._metrics, len(block) * (self.brief.rollouts != 0)))
         end.is_doubtful = self._is_doubtful
