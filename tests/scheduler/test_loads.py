@@ -86,3 +86,9 @@ def test_a_load_holds_no_named_limit_and_its_job_then_keeps_to_it(form, size, pe
         world.run(0.1)
     assert sum(10 < at < 40 for at in starts) > 60 and scores_in(job) == 30
     assert all(later - at > 0.9 for at, later in zip(starts, starts[8:], strict=False))
+
+
+def test_a_first_load_is_not_given_up_for_a_near_deadline_while_nothing_else_waits():
+    world = fleet_of(1, steady(0.1), load_s=lambda *_: 80)
+    world.finish(job := world.of_model("a", deadline_s=125))
+    assert scores_in(job) == 20 and len(world.loads) == 1

@@ -171,9 +171,10 @@ def are_awaited(state: State, rows: Array, now: float) -> Array:
     return flags
 
 
-def _limits_s(state: State, job: Array | slice, tries: Array | int) -> Array:
+def _limits_s(state: State, job: Array | slice, tries: Array | int, may_hurry: bool = True) -> Array:
+    """A near deadline says nothing of a load. It is a reason to stop only if other work could run."""
     late_s = max(LATE_LOADS * state.load_s, MIN_LATE_S) if state.loads else FIRST_LATE_S
-    first_s = np.clip(PATIENCE * state.jobs.deadline_s[job], MIN_LATE_S, late_s)
+    first_s = np.clip(PATIENCE * state.jobs.deadline_s[job], MIN_LATE_S if may_hurry else late_s, late_s)
     limits_s: Array = first_s * float(LATER) ** np.clip(tries, 0, 16)
     return limits_s
 
@@ -194,9 +195,11 @@ def give_up_late(state: State, supply: Array, now: float) -> None:
     job, worker = draws.job[rows], draws.worker[rows]
     began_at = workers.cold_at[worker]
     is_counted = began_at < jobs.late_at[job]  # with another worker's, which began with it
-    is_overdue = now > began_at + _limits_s(state, job, jobs.late_loads[job] - 1.0 * is_counted)
+    is_other = ~np.isin(jobs.affinity, jobs.affinity[job]) & ~are_behind(state, slice(None), now)
+    others_wait = bool(((supply > 0) & (jobs.busy == 0) & is_other).any())
+    is_overdue = now > began_at + _limits_s(state, job, jobs.late_loads[job] - 1.0 * is_counted, others_wait)
     is_in_the_way = are_behind(state, job, began_at) & (now > began_at + _limits_s(state, job, 0))
-    is_in_the_way &= ((supply > 0) & (jobs.busy == 0) & ~are_behind(state, slice(None), now)).any()
+    is_in_the_way &= others_wait
     is_late = np.isin(jobs.affinity, jobs.affinity[job[is_overdue & ~is_counted]])
     jobs.late_loads[is_late], jobs.late_at[is_late] = jobs.late_loads[is_late] + 1, now
     late = distinct(worker[is_overdue | is_in_the_way])

@@ -144,8 +144,8 @@ class _Child:
         used = {thread: count - self._ticks.get(thread, 0) for thread, count in ticks.items()}
         return next((one for one, count in used.items() if count > max(1, 0.7 * sum(used.values()))), None)
 
-    def kill(self) -> None:
-        self.process.send_signal(killing.KILL_SIGNAL)
+    def kill(self, sweeps: bool = False) -> None:
+        self.process.send_signal(killing.SWEEP_SIGNAL if sweeps else killing.KILL_SIGNAL)
 
     def close(self) -> Exited:
         """Call it once the process has exited or been killed."""
@@ -190,7 +190,7 @@ class Children:
             if isinstance(instruction, Tell):
                 child.send(instruction.orders)
             else:
-                child.kill()
+                child.kill(instruction.sweeps)
 
     def _spawn(self, spawn: Spawn) -> None:
         try:
@@ -239,7 +239,7 @@ class Children:
     def close(self) -> None:
         """End every process at once, with no time to clean up."""
         for child in self._children.values():
-            child.kill()
+            child.kill(sweeps=True)
         for child in self._children.values():
             child.close()
         self._children.clear()

@@ -91,7 +91,8 @@ class Crew:
             for process in lane.tend(now, not self.is_leaving):
                 self.processes[process.id] = process
                 sources = self.first_load.sources if self.first_load else {}
-                out.append(Kill(process.id) if process.is_killed else Spawn(process.id, sources))
+                kill = Kill(process.id, process.is_switched)
+                out.append(kill if process.is_killed else Spawn(process.id, sources))
         self._streaks.review(now, self.is_leaving)
         if open := [process for process in self.processes.values() if process.is_open]:
             if len(self.unplaced) > len(waiting):

@@ -38,6 +38,7 @@ class Kill(NamedTuple):
     """End it, with all that it has started. An `Exited` must follow."""
 
     process: int
+    sweeps: bool = False  # even daemons, which other processes may use
 
 
 class Process:
@@ -51,6 +52,7 @@ class Process:
         self.slots, self.has_server = 0, False
         self.affinity: str | None = None  # of the draws that it has been given
         self.fetching: str | None = None  # that, while it loads it
+        self.is_switched = False  # away from that
         self.unwanted_at = math.inf  # since when no draw waits for that load
         self.spoilt = ""  # why it should retire
         self.frozen_at, self.frozen_seen_at = math.inf, -math.inf

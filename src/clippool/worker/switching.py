@@ -28,6 +28,7 @@ def waiting(unplaced: Collection[Draw], processes: Collection[Process]) -> list[
             if not (place or any(one.running or one.waiting for one in holders)):
                 for process in filter(lambda process: process.is_open, holders):
                     log.info("switching from %r to %r", process.affinity, affinity)
+                    process.is_switched = True
                     process.retire()
             return draws[place:]
     return []

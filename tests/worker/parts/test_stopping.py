@@ -45,20 +45,26 @@ def borrows():
 def spins():
     while True: pass
 
+def imports():
+    open("answer.py", "w").write("import time\\nopen('begun', 'w')\\nwhile True: time.sleep(0.01)")
+    __import__("importlib").invalidate_caches()
+    __import__("answer")
+
 def waits():
     threading.Event().wait(0.01)
 """
 
 
-@pytest.mark.parametrize("step", ["logs", "locks", "takes_a_place", "borrows", "waits", "spins"])
+@pytest.mark.parametrize("step", ["logs", "locks", "takes_a_place", "borrows", "waits", "spins", "imports"])
 async def test_a_thread_that_is_stopped_cleans_up_and_leaves_no_lock_held(step):
-    count, last = (1, "pass") if step == "spins" else (16, f"{step}()")
+    count, last = (1, "pass") if step in ("spins", "imports") else (16, f"{step}()")
     loops = f"try:\n while True: {step}()\nfinally: open('cleaned', 'a').write('.')"
     async with rig_of(ANY + SHARED, 32, tasks=PLAIN) as rig:
         stopped = await rig.started(rig.add(count, loops, cleanup_s=20))
         others = await rig.started(
             rig.add(4, f"while not os.path.exists('go'): {last}\n{last}", timeout_s=25)
         )
+        await rig.until(lambda: step != "imports" or Path("begun").exists())
         for row in stopped:
             rig.leader.order(Do.STOP, row)
         assert await rig.ended(stopped) == ["STOPPED"] * count and Path("cleaned").read_text() == "." * count
@@ -124,3 +130,25 @@ def serve():
         assert len(rig.worker._machine._crew.processes) == 1
         Path("go").touch()
         assert await rig.ended(neighbour + rig.add(params="kept or serve()")) == ["SCORED"] * 2
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux lets a process inherit orphans")
+@pytest.mark.parametrize("end", ["crash", "switch"])
+async def test_a_rollouts_daemon_may_serve_others_and_so_outlives_a_crash_but_a_loads_does_not(end):
+    source = """
+def daemon(name):
+    os.system(f"setsid -f sh -c 'echo $$ > {name}.new; mv {name}.new {name}; exec sleep 99' & "
+              f"until [ -e {name} ]; do sleep 0.01; done")
+    return int(open(name).read())
+
+run = clippool.loads(daemon)(run)
+"""
+    async with rig_of(ANY + source) as rig:
+        await rig.ended(rows := rig.add(params="return daemon('shared')", affinity="a"))
+        shared = psutil.Process(int(rows[0].scores[0]))
+        await rig.ended(
+            rig.add(params="os.abort()" if end == "crash" else "", affinity="ab"[end == "switch"])
+        )
+        assert is_gone(Path("a").read_text()) and shared.is_running() == (end == "crash")
+        if end == "crash":
+            shared.kill()

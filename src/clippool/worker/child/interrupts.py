@@ -8,12 +8,15 @@ first line at which none of its frames is taking something or giving it back.
 import ctypes
 import dis
 import sys
+import sysconfig
 import threading
 from functools import lru_cache
 from types import CodeType, FrameType
 from typing import Any
 
-_LOCKING_MODULES = {"logging", "threading", "queue", "importlib._bootstrap", "_frozen_importlib"}
+_LOCKING_MODULES = {"logging", "threading", "queue"}
+_IMPORTING = "importlib._bootstrap", "_frozen_importlib"
+_LIBRARIES = tuple(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib"))
 _LOCKING_FUNCTIONS = {"__enter__", "__exit__", "__del__", "acquire", "release"}
 
 _due: dict[int, "Interrupter"] = {}  # by thread
@@ -53,9 +56,13 @@ class Interrupter:
 
     def _is_safe(self, top: FrameType) -> bool:
         frame: FrameType | None = top
+        if str(top.f_globals.get("__name__")).startswith(_IMPORTING):
+            return False
         while frame and (code := frame.f_code) is not self._root:
             if frame.f_globals.get("__name__") in _LOCKING_MODULES or code.co_name in _LOCKING_FUNCTIONS:
                 return False
+            if code.co_name == "<module>" and code.co_filename.startswith(_LIBRARIES):
+                return False  # other rollouts would find a library half imported
             if frame.f_lasti in _delicate_places(code) or top.f_globals.get("__package__") == __package__:
                 return False
             frame = frame.f_back

@@ -5,6 +5,7 @@ for the rollouts. If rollouts are running, or another task's may come, it loads 
 thread that never ends: a server may be set to die with the thread that started it.
 """
 
+import os
 import queue
 import threading
 import traceback
@@ -18,6 +19,7 @@ from clippool.worker.child.calls import THREAD_NAME
 from clippool.worker.child.journal import Journal
 from clippool.worker.child.run import Job, Run
 from clippool.worker.child.ways import Ways
+from clippool.worker.killing import descendants_of, note_owned
 from clippool.worker.messages import Fetching
 from clippool.worker.scoring import describe
 from clippool.worker.traces import trace_of
@@ -60,7 +62,8 @@ class Loading:
         self._aside.put(load)
 
     def _load(self, job: Job, token: int, context: Context) -> None:
-        trace = ""
+        trace, earlier = "", set(descendants_of(os.getppid()))
+        note_owned([0])
         try:
             if loader := job.loader:
                 more = [job.params] if loader.is_by_job else []
@@ -70,6 +73,7 @@ class Loading:
             why = f"{describe(error)}, while loading {job.brief.affinity!r}"
             trace = trace_of(why, "".join(traceback.format_exception(error)))
             traceback.clear_frames(error.__traceback__)  # they may hold most of a model
+        note_owned([*set(descendants_of(os.getppid())) - earlier, 0])
         with self._journal.lock:
             self.job, self.has_main_thread = 0, False
             if not trace:

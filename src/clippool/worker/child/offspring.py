@@ -23,7 +23,7 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from clippool.worker.child.run import Run, current_run
-from clippool.worker.killing import descendants_of, kill_all
+from clippool.worker.killing import descendants_of, kill_all, note_owned
 from clippool.worker.messages import Keeps
 
 # No fault or limit of a program's own raises these. The second code of each is a shell's.
@@ -94,15 +94,16 @@ def watch_commands() -> None:
 
     @wraps(make_popen)
     def popen_in_group(popen: Any, *arguments: Any, **options: Any) -> None:
-        if not (run := current_run()) or len(arguments) > _LAST_PLAIN_ARGUMENT:
-            return make_popen(popen, *arguments, **options)
-        if not any(
-            map(options.get, ("start_new_session", "preexec_fn"))
-        ):  # a group's leader could not call `setsid`
+        run = current_run() if len(arguments) <= _LAST_PLAIN_ARGUMENT else None
+        may_detach = any(map(options.get, ("start_new_session", "preexec_fn")))
+        if run and not may_detach:  # a group's leader could not call `setsid`
             options["process_group"] = options.get("process_group") or 0
         started_at = time.monotonic()
         make_popen(popen, *arguments, **options)
-        _adopt(run, Command(popen)).started_at = started_at
+        if may_detach:
+            note_owned([popen.pid])
+        if run:
+            _adopt(run, Command(popen)).started_at = started_at
 
     @wraps(start)
     def noted_start(process: Any) -> None:
