@@ -113,6 +113,8 @@ class Arena(_Columns):
     def shrink(self) -> None:
         if SPARSE * self.size.sum() < self.capacity:
             self._pack(0)
+            if not self.capacity:
+                vars(self).update(self._empty)
 
     def _take(self, size: int) -> int:
         if self._top + size > self.capacity:
