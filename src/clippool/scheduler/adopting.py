@@ -94,6 +94,7 @@ def _read_draws(state: State, own: _Jobs, begun: list[Array], now: float) -> Non
     draws.deaths[rows], draws.has_failed[rows] = np.minimum(deaths.take(kin), 2), failures.take(kin) > 0
     draws.phase[queued], draws.draw[queued] = QUEUED, following[len(opened) :]
     draws.phase[listed], draws.is_charged[queued] = LISTED, draws.failures.take(queued) > 0
+    draws.shuns_until[queued.compress(draws.is_charged.take(queued))] = now
     draws.age[listed] = np.concatenate([one.ages_s for one in own.loaded]).take(opened)
     # If it was begun, the quick ones beside them have no records.
     draws.is_recorded[listed] = jobs.was_begun.take(job[: len(opened)])

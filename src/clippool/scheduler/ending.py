@@ -47,9 +47,14 @@ def deny(state: State, rows: Array, due_at: float | Array, cause: int = 0) -> Ar
         state.journal.write(rows, Stage.DENIED, text=state.draws.text[rows].tolist())["cause"] = cause
     else:
         state.journal.write(rows, Stage.DENIED)
-    is_charged = state.draws.is_charged.take(rows).compress(need_reruns(state, rows))
+    draws, old = state.draws, rows.compress(need_reruns(state, rows))
+    is_charged, shuns_until = draws.is_charged.take(old), draws.shuns_until.take(old)
     reruns = _rerun(state, rows, due_at)
-    state.draws.is_charged[reruns] = is_charged  # so a last try is still kept for a worker that has scored
+    # So a last try is still kept for a worker that has scored.
+    draws.is_charged[reruns], draws.shuns_until[reruns] = (
+        is_charged,
+        np.where(is_charged, shuns_until, -np.inf),
+    )
     return reruns
 
 
