@@ -46,6 +46,7 @@ def test_reducers_that_schedule_all_the_time_still_admit_jobs(monkeypatch):
             await world.call(lambda one, asked=asked: one.jobs.submit(asked[0][2:], asked[1]), name)
         monkeypatch.setattr(Scheduler, "turn", turn)
         monkeypatch.setattr(leader, "QUIET_TURN_S", TURN_S)
+        monkeypatch.setattr(leader, "SLEEP_SHARE", 0)  # or it would sleep, having no worker
         await asyncio.sleep(30)
         assert min(one.loop.busy_s for one in world.processes.values()) > 25
         assert await submit_all(world, [Spec(2000, 600)] * 100) == []
