@@ -21,15 +21,18 @@
 These were reasoned out, and not built.
 
 **Fix.** A worker that keeps back three alike failures, and has nothing to start, asks its leader for a *trial*, which never counts. The request is a field of the event that keeps an end back, and older leaders ignore it.
-The trial runs in the old process. If it scores, the failures stand. After three that fail alike, the process is replaced, and the failures are still kept back.
+The trial runs in the old process. If it scores, the failures stand. After up to five that fail, the process is replaced, and the failures are still kept back.
 They stand if the new process first fails alike, as the manual always said, and are lost if it first scores. With no trial, as past a budget, three or more errors that no score followed are lost, so the interval holds both readings.
 
 Streaks are now kept for each kind of error, so a device that fails from two lines is found, and a score clears only the failures that came before its start. A block that counted a spoilt process's failure is lost whole.
 
-**Cost.** A sound job whose last three or more rollouts on a process fail alike runs one more rollout, or four if all fail, and waits for them. That happens once for each worker and kind of error.
+**Cost.** A sound job whose last three or more rollouts on a process fail alike runs one more rollout, or up to six if all fail alike, and waits for them. That happens once for each worker and kind of error.
 Time-outs get the same experiment, since a device may hang. But with no trial they stand, because they come last in any job.
 
 **Test:** `tests/scheduler/test_spoilt_processes.py`.
 
 **What failed.** The first version counted probes only for their own kind of error, and waited for each kind to come again. An independent test of this change, run by a model, gave it 40 rollouts that all fail in three ways of their own
-(`worker-trials-never-end`). Failed trials became suspects that asked for more, and the job was still open after 70 s. Now a failed probe counts against every kind, and six trials that fail in a new process settle them all. Such a job runs nine trials at most.
+(`worker-trials-never-end`). Failed trials became suspects that asked for more, and the job was still open after 70 s. Now a failed probe counts against every kind, and six trials that fail in a new process settle them all. Such a job runs up to eleven trials.
+
+A new process must pass three trials, and not one. If rollouts fail at random with the chance *p*, a sound process is then taken for spoilt with the chance *p*⁵(1 − *p*)³, which is 0.5% at most, or under 2% in a process of few slots. With three failures and one pass it was up to 11%, and with three of each, two of the test's twenty jobs were. Such a job's interval is wider, and still holds.
+New workers get no trials from a leader of 0.16, so a job's last run of errors is in doubt there. The upgrade takes the nodes first.

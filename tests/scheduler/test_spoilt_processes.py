@@ -44,7 +44,7 @@ def test_a_fault_in_a_jobs_last_wave_earns_one_declared_score(length_s, most):
 def test_slow_failures_of_the_agents_own_at_a_jobs_end_widen_nothing(failing):
     world, job = run(lambda _, shard: (ERROR, 4) if shard < failing else (1.0, 1))
     assert result_of(job).plain_mean == pytest.approx(1 - failing / 30) and not losses_of(job)
-    assert world.rollouts <= 30 + 4
+    assert world.rollouts <= 30 + 6
 
 
 def test_a_device_that_hangs_earns_one_declared_score():
@@ -75,7 +75,13 @@ def test_a_job_that_fails_in_several_ways_of_its_own_ends_after_a_few_trials(kin
 
     random = Random(kinds)
     world, job = run(draw, 64, shards=60)
-    assert result_of(job).plain_mean == 0 and not losses_of(job) and world.rollouts <= 60 + 9
+    assert result_of(job).plain_mean == 0 and not losses_of(job) and world.rollouts <= 60 + 11
+
+
+def test_one_lucky_trial_of_a_new_process_does_not_make_failures_lost():
+    outcomes = iter([*[ERROR] * (30 + 5), 1.0, ERROR])
+    _, job = run(lambda *_: (next(outcomes, 1.0), 1))
+    assert result_of(job).plain_mean == 0 and not losses_of(job)
 
 
 def test_random_failures_are_seldom_taken_for_a_fault():

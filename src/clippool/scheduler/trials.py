@@ -46,7 +46,7 @@ def review(state: State, now: float) -> None:
     draws.phase[rows[is_long]] = ENDED
     draws.owe(rows[is_long], Do.STOP)
     _begin(state, rows[~is_long], now)
-    _answer(state, kept.compress(draws.retry_s.take(kept) > 0), now)
+    _answer(state, kept, now)
 
 
 def _kept_back(state: State) -> Array:
@@ -55,14 +55,15 @@ def _kept_back(state: State) -> Array:
     return rows[draws.is_busy[rows] & (draws.told[rows] == Happened.STARTED.value)]
 
 
-def _answer(state: State, asking: Array, now: float) -> None:
-    """One trial for each process. It takes the place of one of these draws, which run no more."""
+def _answer(state: State, kept: Array, now: float) -> None:
+    """One trial for each process that asks. It takes the place of one of these draws, which run no more."""
     draws, jobs = state.draws, state.jobs
+    asking = kept.compress(draws.retry_s.take(kept) > 0)
     asks = {(draws.worker.item(row), draws.retry_s.item(row)): draws.job.item(row) for row in asking.tolist()}
     for (worker, process), job in list(asks.items())[:MAX_TRIALS]:
-        jobs.busy[job] -= 1
+        jobs.busy[job] -= (ended := np.count_nonzero((draws.job[kept] == job) & (draws.run[kept] == 0)))
         has_room = limits.room(state)[job] and jobs.left[job] > 0 and not jobs.is_replay[job]
-        jobs.busy[job] += 1
+        jobs.busy[job] += ended
         is_able = are_present(state)[worker] and placing.are_held(state, worker, job)
         if has_room and is_able and state.eligibility.matrix[state.workers.kind[worker], jobs.audience[job]]:
             draws.retry_s[asking[(draws.worker[asking] == worker) & (draws.retry_s[asking] == process)]] = 0

@@ -7,7 +7,7 @@ is queued, the worker asks its leader for a trial.
 
 - A probe scores: the process is sound, and the suspects failed by themselves.
 - Enough probes fail: the process is replaced. The suspects failed by themselves if the new one first
-  fails alike, or keeps failing. If it first scores, they are lost.
+  fails alike, or keeps failing. If it first scores, or passes three trials, they are lost.
 - No probe comes: a run of errors is lost, so that the interval holds whichever was so. Time-outs stand, since
   they come last in any job.
 """
@@ -26,6 +26,7 @@ from clippool.worker.messages import SIGNAL_S
 
 MIN_PROBES, MAX_PROBES = 3, 32  # and as many as its slots, since a mistake would cost about that many draws
 PROBES_OF_HARMLESS = 64  # for a kind of error that a process has been seen to outlive
+MAX_TRIALS = 5  # in place of so many probes, since trials come one at a time
 MAX_OTHERS = 6  # trials of a new process that fail in other ways, before it is held to do no better
 MAX_KINDS = 1000
 PROBE_S, TRIAL_S, LOAD_S = 2.0, 2.5, 300.0  # the waits for a probe: queued, asked for, and behind a load
@@ -41,6 +42,7 @@ class _Streak:
     wanted: float  # further probes
     may_blame: bool
     is_spoilt: bool = False
+    passes: int = 0  # of the new process
     others: int = 0  # as in MAX_OTHERS
     probed_at: float = -math.inf  # the start of the last probe that was wanted
     scored_at: float = -math.inf  # by a draw that began before it
@@ -61,7 +63,11 @@ class Streaks:
     def note_score(self, process: Process, draw: Draw, now: float) -> None:
         for streak in [*self._open.get(process.lane, ())] if self._open else ():
             if streak.is_spoilt and process.id > streak.process.id:
-                self._close(streak, streak.suspects, now)
+                streak.passes, streak.busy_at = streak.passes + 1, now
+                if streak.passes >= MIN_PROBES or process.running or process.waiting or not streak.suspects:
+                    self._close(streak, streak.suspects, now)
+                for one in streak.suspects:  # one trial may pass by luck, so they ask again
+                    one.hold_told_in = 0
             elif streak.process is process and not streak.is_spoilt:
                 streak.scored_at = now
                 if (draw.started_at or 0) >= streak.since:
@@ -72,7 +78,7 @@ class Streaks:
     def note_failure(self, process: Process, draw: Draw, signature: str, at: float, now: float) -> None:
         streaks, started_at = self._open.get(process.lane, []), draw.started_at or 0
         is_first = not any(one.process is process for one in streaks)
-        weight = 1 if process.running or process.waiting else math.ceil(self._least / MIN_PROBES)  # a trial's
+        weight = 1 if process.running or process.waiting else math.ceil(self._least / MAX_TRIALS)  # a trial's
         is_own = any(one.process is process and not one.may_blame for one in streaks)
         for one in [*streaks]:
             is_alike = one.signature == signature
