@@ -21,11 +21,11 @@ from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
 from clippool.protocol.draws.answers import on_claim, on_get_draws
-from clippool.protocol.draws.batches import HEAD
 from clippool.protocol.draws.claims import held_in
 from clippool.protocol.draws.intake import take_write
 from clippool.protocol.messages import Claim, Copy, GetDraws, Prepare, ReadJob, Write, decode_message, encode
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
+from clippool.protocol.reports.draws.batches import HEAD
 from clippool.protocol.reports.values import Entry, Reports
 
 URI_BYTES, PER_SHARD = 37, 40

@@ -12,9 +12,9 @@ import numpy as np
 
 from clippool.model.draws import packed_runners
 from clippool.model.spec import key_of
-from clippool.protocol.draws.batches import HEAD, Outcome
 from clippool.protocol.messages import Adopt, GetMap, Map, ReadJob, ReadTable, Write, decode_envelope, encode
 from clippool.protocol.placement.layout import reducers_of
+from clippool.protocol.reports.draws.batches import HEAD, Outcome
 from clippool.protocol.reports.names import distinct
 from clippool.server.network import TcpNetwork
 

@@ -15,7 +15,7 @@ from clippool.model.changes import Loaded
 from clippool.model.draws import Draws, job_token
 from clippool.model.errors import Conflict, NotFound, Unavailable
 from clippool.model.spec import Spec, StoredSpec, key_of
-from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import Entry
 from clippool.reducer.tasks import Tasks
 from tests.fleet.scenarios import scenario, until

@@ -18,7 +18,6 @@ from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import Metric
 from clippool.protocol.consensus.state import State
 from clippool.protocol.draws.answers import on_adopt, on_claim, on_get_draws
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading, held_in
 from clippool.protocol.draws.intake import take_write
 from clippool.protocol.ingest import memory
@@ -44,6 +43,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws._rows import BLOCK
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import RedoDecision, Reports
 from clippool.protocol.sync.replay import replay
 from clippool.server.reading import with_progress

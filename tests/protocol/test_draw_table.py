@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from clippool.model.draws import DRAW, merged
 from clippool.model.rollouts import Layout
-from clippool.protocol.draws.batches import HEAD
 from clippool.protocol.reports import values
 from clippool.protocol.reports.draws import runners
 from clippool.protocol.reports.draws._rows import BLOCK, Rows, place
+from clippool.protocol.reports.draws.batches import HEAD
 from clippool.protocol.reports.draws.gates import Gates
 from clippool.protocol.reports.draws.table import CODES, PLACED, PLACING, DrawTable
 from tests.protocol.written import (

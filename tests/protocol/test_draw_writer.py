@@ -12,9 +12,9 @@ from clippool.model.changes import Changes
 from clippool.model.draws import AGE, DRAW, Runner, Stage
 from clippool.model.note import Note
 from clippool.protocol.draws import writer as writing
-from clippool.protocol.draws.batches import HEAD, Outcome
 from clippool.protocol.draws.writer import Writer
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap
+from clippool.protocol.reports.draws.batches import HEAD, Outcome
 
 REDUCERS = [f"n{number}/0" for number in range(5)]
 MAP = PartitionMap.first([tuple(REDUCERS[(at + i) % 5] for i in range(3)) for at in range(PARTITIONS)])

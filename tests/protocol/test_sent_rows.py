@@ -12,8 +12,8 @@ from clippool.model.draws import DRAW, Sent, Stage, are_sent
 from clippool.model.provenance import LostDraw, Provenance, source_key, stamped
 from clippool.model.rollouts import AVERAGED, SCORED, Layout, Packer, ReportedRollout
 from clippool.model.spec import Metric, Spec
-from clippool.protocol.draws.batches import HEAD
 from clippool.protocol.reports.draws._rows import Rows, place
+from clippool.protocol.reports.draws.batches import HEAD
 from clippool.protocol.reports.draws.gates import Gates
 from clippool.protocol.reports.draws.runners import Runners
 from clippool.protocol.reports.draws.sent import as_packed, as_rows, merged_draws, of_leaders

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.draws import AGE, DRAW, Draws, Runner, Stage
-from clippool.protocol.draws.batches import HEAD
 from clippool.protocol.messages import Write
+from clippool.protocol.reports.draws.batches import HEAD
 
 GRANTED, DENIED, LOST, SCORED = Stage
 W, V = Runner("w", run_id="1"), Runner("v", run_id="1")

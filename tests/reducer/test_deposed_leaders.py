@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from clippool.dispatch.claiming import Claims
 from clippool.model.draws import ADOPTION_FORMAT
 from clippool.model.note import Note
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.messages import Nothing, ReadJob
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.sync.anti_entropy import Gaps
 from tests.protocol.written import GRANTED, LOST, SCORED, Part, Row, stages_of, write_of
 from tests.reducer.staging import links_of, restart, run, until

@@ -10,10 +10,10 @@ from clippool.dispatch.scheduling import Scheduling
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
 from clippool.model.stop import Goal
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.job.comparing import from_bitmap
 from clippool.protocol.messages import Adopt, Claim, Claimed, ReadTable, Written
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.reducer.jobs import place_of
 from clippool.stopping import order_of
 from tests.protocol.written import GRANTED, LOST, SCORED, Part, Row, V, stages_of, write_of

@@ -5,9 +5,9 @@ import pytest
 
 from clippool.dispatch.claiming import Claims
 from clippool.model.errors import Unavailable
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.messages import Claim
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.batches import Outcome
 from tests.protocol.written import GRANTED, LOST, Row, V, stages_of
 from tests.reducer.test_generations import scenario
 from tests.reducer.test_held_draws import KEY, ROLLOUTS, Leader, no_other_leader  # noqa: F401

@@ -11,7 +11,7 @@ from clippool.model.censoring import ageless
 from clippool.model.draws import Runner
 from clippool.model.provenance import LostDraw
 from clippool.model.rollouts import ReportedRollout
-from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import Reports
 from tests.protocol.written import LOST, Row
 from tests.reducer.staging import as_assigned

@@ -5,8 +5,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
 
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.messages import Adopt, ReadTable, Written
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.timing import CALL_TIMEOUT_S
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within

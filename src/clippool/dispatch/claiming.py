@@ -14,7 +14,6 @@ from clippool.model.rollouts import Layout
 from clippool.model.runner_index import RunnerIndex
 from clippool.model.spec import key_of
 from clippool.protocol.draws.answers import page_size
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.claims import Reading, agree, held_in, joined
 from clippool.protocol.messages import (
     Claim,
@@ -23,6 +22,7 @@ from clippool.protocol.messages import (
     ReadTable,
     Reconcile,
 )
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import Entry
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, TRANSFER_S_PER_SHARD, backoff_s
 from clippool.reducer.process import Reducer

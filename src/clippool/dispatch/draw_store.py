@@ -8,9 +8,9 @@ from functools import partial
 from clippool.dispatch.claiming import Claims
 from clippool.model.changes import Changes, Loaded, Tokens
 from clippool.model.spec import key_of
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.writer import Batch, Writer
 from clippool.protocol.messages import Reconcile, Written
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import Entry
 from clippool.reducer.process import Reducer
 

@@ -18,7 +18,7 @@ from clippool.model.changes import Loaded
 from clippool.model.draws import job_token
 from clippool.model.errors import ClippoolError, Conflict, NotFound, Unavailable
 from clippool.model.spec import key_of
-from clippool.protocol.draws.batches import Outcome
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import Entry
 from clippool.protocol.timing import SLOW_TICK_S, backoff_s
 from clippool.reducer.process import Reducer

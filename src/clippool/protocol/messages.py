@@ -99,7 +99,7 @@ class AddNote(Message, tag=4):
     names_generation: bool = False  # else, as before release 0.6.0, the note is of the receiver's generation
 
 
-# Tables of draws. See `protocol.draws.batches` for the columns.
+# Tables of draws. See `protocol.reports.draws.batches` for the columns.
 
 
 class Write(Message, tag=140):

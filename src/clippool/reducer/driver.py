@@ -16,7 +16,6 @@ from clippool.protocol.consensus.refused_ids import RefusedIds
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.rounds import Round
 from clippool.protocol.draws.answers import on_adopt, on_claim, on_get_draws
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.intake import refusal, take_write
 from clippool.protocol.ingest.intake import take_frames
 from clippool.protocol.job.job import JobReplica
@@ -51,6 +50,7 @@ from clippool.protocol.messages import (
     Write,
     encode,
 )
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.values import Closed, Decision
 from clippool.protocol.sync.anti_entropy import Gaps
 from clippool.protocol.timing import TICK_S

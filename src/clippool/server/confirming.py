@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from clippool.model.draws import DrawRows, Draws, are_written
 from clippool.model.errors import Unavailable
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.messages import HasDraws
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.reducer.process import Reducer
 from clippool.server.changes import Change, Cursor, ExportOpen, export_open
 

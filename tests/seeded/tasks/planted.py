@@ -12,9 +12,9 @@ from clippool.model.draws import Stage
 from clippool.model.spec import FORMAT
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.draws import answers, intake
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.job import outcome
 from clippool.protocol.reports import drawn, drawn_cells, drawn_fold
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.scheduler import adopting, ending, matching, silence
 from clippool.scheduler.journal import Journal
 from clippool.scheduler.scheduler import Scheduler

@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 from clippool.model.draws import DRAW
 from clippool.model.note import Note
 from clippool.protocol.consensus.state import State
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.job.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job.drawn_notes import errors_so_far, with_failures_so_far
 from clippool.protocol.job.job import JobReplica
@@ -43,6 +42,7 @@ from clippool.protocol.messages import (
 from clippool.protocol.placement.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.draws.sent import with_sent_packed
 from clippool.protocol.reports.late import LateRows
 from clippool.protocol.reports.tables import NEVER, Table, merged, reports_of, with_draws

@@ -5,7 +5,6 @@ import numpy as np
 from clippool.model.draws import ADOPTION_FORMAT, Draws
 from clippool.model.lengths import lengths_of
 from clippool.protocol.consensus.replica import Replica
-from clippool.protocol.draws.batches import Outcome
 from clippool.protocol.draws.intake import why_not_open
 from clippool.protocol.job.comparing import to_bitmap
 from clippool.protocol.job.job import JobReplica
@@ -22,6 +21,7 @@ from clippool.protocol.messages import (
     Written,
 )
 from clippool.protocol.reports import values
+from clippool.protocol.reports.draws.batches import Outcome
 from clippool.protocol.reports.draws.gates import MAX_EPOCH
 from clippool.protocol.reports.draws.table import FIRST, HAS_SCORE
 from clippool.protocol.reports.names import distinct

@@ -16,11 +16,11 @@ from clippool.model.draws import ADOPTION_FORMAT, AGE, DRAW
 from clippool.model.note import Note
 from clippool.protocol.consensus.replica import Replica
 from clippool.protocol.consensus.state import State
-from clippool.protocol.draws.batches import HEAD, Outcome
 from clippool.protocol.ingest import memory
 from clippool.protocol.messages import Write, Written
 from clippool.protocol.placement.partitions import PARTITION_SHIFT
 from clippool.protocol.reports.draws._rows import place
+from clippool.protocol.reports.draws.batches import HEAD, Outcome
 from clippool.protocol.reports.draws.table import CODES, MALFORMED, NO_MEMORY, PLACED, PLACING
 from clippool.protocol.reports.draws.voiding import Flags
 from clippool.protocol.reports.names import distinct

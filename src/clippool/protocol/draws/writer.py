@@ -20,10 +20,10 @@ from clippool.model.index import Index
 from clippool.model.note import Note
 from clippool.model.spans import Ints
 from clippool.protocol.draws.backlog import Backlog, Flags
-from clippool.protocol.draws.batches import HEAD, Outcome
 from clippool.protocol.draws.routing import Routes
 from clippool.protocol.messages import Write
 from clippool.protocol.placement.partitions import PartitionMap
+from clippool.protocol.reports.draws.batches import HEAD, Outcome
 from clippool.protocol.reports.names import distinct
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, TAKEOVER_S
 
