@@ -175,3 +175,70 @@ async def test_a_module_that_rollouts_write_is_loaded_as_each_wrote_it(is_left_o
     async with rig_of(source, concurrency=1) as rig:
         await rig.ended(rows := rig.add(3))
         assert [row.scores for row in rows] == [(0,), (1,), (2,)]
+
+
+async def codes_around(lines):
+    """Of a worker that runs these, and of the next one in its folder."""
+    codes = []
+    for _ in range(2):
+        async with rig_of(LOADING.format(lines, 1), concurrency=1) as rig:
+            assert await rig.ended(rig.add(2)) == ["SCORED"] * 2
+            codes.append(rig.leader.hello.worker.code)
+    return codes
+
+
+WRITES_OVER = "pathlib.Path('solution.py').write_text(f'ANSWER = {rollout.shard}')"
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        WRITES_OVER,
+        WRITES_OVER + "; import solution",
+        "subprocess.run(['cp', '-r', 'helpers', f'work/copy {rollout.shard}'])",
+        "os.system(f'mkdir -p new/{rollout.shard} && cp helpers/* new/{rollout.shard}'); os.system('true')",
+    ],
+)
+async def test_a_restart_keeps_the_version_after_rollouts_write_over_a_file_or_copy_a_folder(lines):
+    write()
+    Path("work").mkdir()
+    Path("solution.py").write_text("import helpers.late")
+    assert len(set(await codes_around(lines))) == 1
+
+
+async def test_a_folder_that_a_command_only_named_is_in_the_version_once_you_add_it():
+    [first, _] = await codes_around(lines := "subprocess.run(['echo', 'helpers'])")
+    Path("helpers").mkdir()
+    Path("helpers/late.py").touch()
+    assert first not in await codes_around(lines)
+
+
+async def test_a_file_that_rollouts_once_wrote_over_counts_as_it_is_if_the_task_loads_it():
+    Path("solution.py").write_text("ANSWER = 99")
+    await codes_around(WRITES_OVER)
+    codes = set()
+    for answer in 5, 6:
+        Path("solution.py").write_text(f"ANSWER = {answer}")
+        async with rig_of("import solution" + LOADING.format("pass", "solution.ANSWER")) as rig:
+            await rig.ended(rows := rig.add())
+            assert rows[0].scores == (answer,)
+            codes.add(rig.leader.hello.worker.code)
+    assert len(codes) == 2
+
+
+@pytest.mark.parametrize("has_stub", [True, False])
+async def test_a_new_process_is_taken_after_rollouts_have_written_a_module(has_stub):
+    if has_stub:
+        Path("solution.py").write_text("ANSWER = 99")
+    lines = WRITES_OVER + "; import solution; rollout.params and os._exit(1)"
+    for _ in range(2):
+        async with rig_of(LOADING.format(lines, "solution.ANSWER"), concurrency=1) as rig:
+            rows = rig.add(params="crash") + rig.add()
+            assert await rig.ended(rows) == ["FAILED CRASHED", "SCORED"] and rows[1].scores != (99,)
+
+
+async def test_a_project_in_the_home_folder_is_covered_whole(monkeypatch):
+    monkeypatch.setenv("HOME", os.getcwd())
+    first = await code_of()
+    Path("helpers/by_name.py").touch()
+    assert await code_of() != first

@@ -29,6 +29,7 @@ from clippool.worker.child.run import current_run
 from clippool.worker.child.writes import Writes
 
 _get_code, _open_code = SourceFileLoader.get_code, io.open_code
+_BEFORE = "~"  # after a path in `sources`: its text before rollouts wrote it, or nothing if they made it
 
 
 class Code:
@@ -45,6 +46,9 @@ class Code:
         self._imported: dict[str, dict[str, str]] = {}  # by a task's module: the paths of those it imports
         self._first_imports, self._read = set[str](), set[str]()  # paths that are being imported, and were
         self._folders = _folders_of(sources)
+        self._given = set(sources)  # empty in a worker's first process
+        if not sources:
+            sources |= {path + _BEFORE: text for path, text in self._writes.outputs.originals().items()}
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
         SourceFileLoader.get_code = lambda loader, name: self._get_code(loader, name)  # type: ignore
         io.open_code = self._open_code
@@ -150,7 +154,7 @@ class Code:
         roots += (os.path.dirname(one) for one in imported.values() if one.endswith("/__init__.py"))
         self._writes.roots += tuple(os.path.join(root, "") for root in roots)
         if task not in self.sources:
-            files = files_in(roots, self._writes.outputs)
+            files = files_in(roots, self._is_output)
             by_path = self._read.difference(files, *(one.values() for one in self._imported.values()))
             files |= dict.fromkeys(by_path, "")
             self.sources[task] = self._digest((name, path) for path, name in files.items()).encode()
@@ -164,10 +168,21 @@ class Code:
         digest, texts = hashlib.blake2b(digest_size=6), []
         for name, path in files:
             self._keep(path)
-            texts += [(name, zlib.decompress(self.sources[path]))] if path in self.sources else []
+            texts += [(name, self._text_of(path))] if path in self.sources else []
         for name, source in sorted(texts):
             digest.update(os.fsencode(f"{name} {len(source)} ") + source)
         return digest.hexdigest()
+
+    def _is_output(self, path: str) -> bool:
+        """As the worker's first process found it. A file that rollouts only wrote over is none."""
+        if self._given:
+            return path not in self._given or self.sources.get(path + _BEFORE) == b""
+        return path in self._writes.outputs and not self.sources.get(path + _BEFORE)
+
+    def _text_of(self, path: str) -> bytes:
+        """With which it counts in the version."""
+        original = path not in self._read and self.sources.get(path + _BEFORE)
+        return zlib.decompress(original or self.sources[path])
 
     def _reached_from(self, names: list[str]) -> dict[str, str]:
         reached, seen = {}, set()
@@ -177,9 +192,11 @@ class Code:
                 names.append(name.rpartition(".")[0])
                 if not (spec := self._spec_of(name)) or (path := _path_of(spec)) not in self.sources:
                     continue
-                if path in self._read or path not in self._writes.outputs:
+                if path in self._read or not self._is_output(path):
                     reached[name] = path
-                    names += _imports_of(zlib.decompress(self.sources[path]), spec.parent or "")
+                    names += _imports_of(self._text_of(path), spec.parent or "")
+                else:
+                    self.sources[path + _BEFORE] = b""
         return reached
 
     def _spec_of(self, name: str) -> ModuleSpec | None:

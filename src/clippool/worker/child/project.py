@@ -5,16 +5,18 @@ What rollouts have written is listed in a file, or each restart of a worker woul
 """
 
 import contextlib
+import hashlib
 import os
 import subprocess
 import sys
 import sysconfig
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from pathlib import Path
 from typing import Any
 
 OUTPUTS = "__pycache__/clippool-outputs.txt"  # in the worker's folder
+ORIGINALS = "clippool-originals"  # beside it: a version's files, as they were before rollouts wrote them
 MAX_OUTPUTS = 10_000  # after which the list forgets those that are gone
 MAX_ENTRIES = 1_000  # a folder with more has data, unless it is a package
 GIT_TIMEOUT_S = 60
@@ -53,30 +55,54 @@ class Outputs:
                 return False
         return True
 
-    def add(self, path: str) -> None:
+    def add(self, path: str, original: bytes | None = None) -> None:
         if path not in self and "\n" not in path:
             self._paths.add(path)
+            if original:
+                with contextlib.suppress(OSError):
+                    (copy := self._copy_of(path)).parent.mkdir(parents=True, exist_ok=True)
+                    (draft := copy.with_suffix(f".{os.getpid()}")).write_bytes(original)
+                    draft.replace(copy)
             with contextlib.suppress(OSError):  # a folder that is read-only has no outputs
                 self._file.parent.mkdir(exist_ok=True)
                 with self._file.open("ab") as file:
                     file.write(os.fsencode(os.path.relpath(path, self._folder)) + b"\n")
 
+    def originals(self) -> dict[str, bytes]:
+        """By path. It forgets those whose files are gone, since a rollout may make them anew."""
+        found = {}
+        with contextlib.suppress(OSError):
+            names = set(os.listdir(self._file.with_name(ORIGINALS)))
+            for path in self._paths:
+                if path.endswith(".py") and (copy := self._copy_of(path)).name in names:
+                    with contextlib.suppress(OSError):
+                        if os.path.exists(path):
+                            found[path] = copy.read_bytes()
+                        else:
+                            copy.unlink()
+        return found
 
-def files_in(roots: Iterable[str], outputs: Outputs) -> dict[str, str]:
+    def _copy_of(self, path: str) -> Path:
+        name = os.fsencode(os.path.relpath(path, self._folder))
+        return self._file.with_name(ORIGINALS) / hashlib.blake2b(name, digest_size=12).hexdigest()
+
+
+def files_in(roots: Iterable[str], is_output: Callable[[str], bool]) -> dict[str, str]:
     """By path: each one's name in the first of these folders that has it."""
     found, seen = dict[str, str](), {os.path.realpath(CLIPPOOL)}
     for root in roots:
         if os.path.realpath(root) not in seen:
-            # A home folder, or the one above Python's own, has much besides one project.
-            is_wide = any(
-                Path(one).is_relative_to(root) for one in (os.path.expanduser("~"), sys.base_prefix)
-            )
-            for path in _walk(root, _ignored_by_git(root) if not is_wide else set(), outputs, seen, is_wide):
+            # Python's own folder, or one above the home folder, has the system's files or other users'.
+            is_wide = root == sys.base_prefix or Path(os.path.expanduser("~")).parent.is_relative_to(root)
+            ignored = {sys.base_prefix, *(() if is_wide else _ignored_by_git(root))}
+            for path in _walk(root, ignored, is_output, seen, is_wide):
                 found[path] = path.removeprefix(root).lstrip(os.sep)
     return found
 
 
-def _walk(root: str, ignored: set[str], outputs: Outputs, seen: set[str], is_wide: bool) -> Iterator[str]:
+def _walk(
+    root: str, ignored: set[str], is_output: Callable[[str], bool], seen: set[str], is_wide: bool
+) -> Iterator[str]:
     folders = [root]
     while folders:
         is_code = (folder := folders.pop()) == root or os.path.isfile(f"{folder}/__init__.py")
@@ -95,7 +121,7 @@ def _walk(root: str, ignored: set[str], outputs: Outputs, seen: set[str], is_wid
             continue
         for name, entry in sorted(entries.items()):
             is_wanted = name.endswith(".py") or (name not in _FOREIGN_FOLDERS and entry.is_dir())
-            if is_wanted and not (name.startswith(".") or entry.path in ignored or entry.path in outputs):
+            if is_wanted and not (name.startswith(".") or entry.path in ignored or is_output(entry.path)):
                 if os.path.isdir(entry):
                     folders.append(entry.path)
                 elif os.path.isfile(entry):

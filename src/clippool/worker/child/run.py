@@ -109,6 +109,7 @@ class Run(Stages):
     result: Any = None  # of its last call to a `multiprocessing.Pool`
     calls: "dict[Future[Any], Any] | None" = None  # that are unfinished, with their pools
     offspring: list[Any] | None = None
+    note_folders: Callable[[], set[str]] | None = None  # lists those that its commands have made as outputs
     line: dict[int, bytes] | None = None  # by file: what it has printed since its last newline
     output = b""  # the end of what it has printed
 

@@ -197,6 +197,8 @@ class Slots:
             traceback.clear_frames(error.__traceback__)  # they hold its subprocesses
         if (sys.stdout, sys.stderr) != self._outputs:
             mend_output()
+        if run.note_folders:
+            run.note_folders()
         with self._lock:
             limit_s = run.grant.timeout_s
             if limit_s and now - run.started_at > limit_s and not run.verdict:
