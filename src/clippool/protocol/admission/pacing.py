@@ -65,7 +65,8 @@ def check_fits(stored: StoredSpec, tuning: Tuning) -> None:
     if (cells := cells_of(stored)) > (most := tuning.max_open_shards_per_reducer):
         raise Invalid(
             f"the job counts as {cells:,} open shards, with its rollouts, metrics and groups, and "
-            f"max_open_shards_per_reducer is {most:,}: split the job, or give it fewer metrics"
+            f"max_open_shards_per_reducer is {most:,}: split the job, give it fewer metrics, "
+            "or give the nodes more memory"
         )
 
 
