@@ -8,4 +8,4 @@
 
 **Cause, by reading.** When one kind's streak retires the process, the other kinds' streaks are not `is_spoilt`. `Streaks._await_probe` tests them only in the old process, so they get no trial and are lost.
 
-**Test.** `test_own_errors_of_three_kinds_at_a_jobs_end_are_not_lost` in `tests/known_issues/test_reworked_workers.py`.
+**Fix.** A process whose rollouts fail in several ways gets trials for each. `tests/scheduler/test_spoilt_processes.py` has the test.

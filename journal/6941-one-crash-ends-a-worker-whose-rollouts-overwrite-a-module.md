@@ -8,4 +8,4 @@
 
 **Cause, by reading.** `Code._reached_from` leaves out a file that is in the list of outputs. The first process had it in its fingerprint, and later ones read the longer list.
 
-**Test.** `test_a_new_process_loads_after_a_rollout_has_overwritten_a_module` in `tests/known_issues/test_reworked_workers.py`.
+**Fix.** [6250](6250-one-crash-ended-a-worker-whose-rollouts-wrote-a-module.md) has the fix and its test.

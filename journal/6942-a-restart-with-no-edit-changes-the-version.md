@@ -8,4 +8,4 @@
 
 **Cause, by reading.** `Writes` does not see a command's files, so they join the next version. An overwritten file is in the first version, and as an output it leaves the next.
 
-**Test.** `test_a_restart_with_no_edit_keeps_the_version` in `tests/known_issues/test_reworked_workers.py`.
+**Fix.** [6251](6251-a-restart-with-no-edit-changed-the-version.md) has the fix and its test.

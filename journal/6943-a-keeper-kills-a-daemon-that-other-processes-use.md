@@ -9,3 +9,5 @@
 **Cause, by reading.** The keeper kills each orphan, whoever uses it, and nothing puts the other processes' running draws in doubt.
 
 **Test.** `test_one_processs_crash_earns_anothers_rollout_no_declared_score` in `tests/known_issues/test_reworked_workers.py`.
+
+[6515](6515-the-keeper-killed-a-shared-daemon.md) mends it for a daemon that leads its session. This test has one that does not.

@@ -8,4 +8,4 @@
 
 **Cause, by reading.** `files_in` searches only packages if the folder `is_wide`. By reading, so it is with a conda or pixi environment inside the project.
 
-**Test.** `test_a_grader_below_the_home_folder_is_in_the_version` in `tests/known_issues/test_reworked_workers.py`.
+**Fix.** [6252](6252-a-worker-in-a-home-folder-mixed-graders.md) has the fix and its test.

@@ -8,4 +8,4 @@
 
 **Cause, by reading.** `Interrupter._is_safe` refuses each line that has a frame of `importlib._bootstrap` below it.
 
-**Test.** `test_a_thread_that_loops_in_an_import_is_stopped` in `tests/known_issues/test_reworked_workers.py`.
+**Fix.** [6517](6517-a-loop-in-an-import-was-never-stopped.md) has the fix and its test.

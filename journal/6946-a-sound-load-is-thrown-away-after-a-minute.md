@@ -8,4 +8,4 @@
 
 **Cause, by reading.** The leader takes the grants back, and `end_unwanted_loads` kills the process 2 s later.
 
-**Test.** None. The simulated fleet loads only once in this case, so only the script shows it.
+**Fix.** [6516](6516-a-near-deadline-killed-a-sound-load.md) has the fix and its test.

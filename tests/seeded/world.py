@@ -266,7 +266,7 @@ class World:
         """Of the call that is being served."""
         return self._callers[asyncio.current_task()]
 
-    async def call(self, work, name=None, timeout_s=CLIENT_TIMEOUT_S):
+    async def call(self, work, name=None, patience=1):
         """Run `work(reducer)` in some reducer's process. Returns its value, or its error."""
         process, answer = self.process_at(name or self.any_reducer()), self.loop.create_future()
         if not process or not process.reducer:
@@ -283,6 +283,6 @@ class World:
 
         caller = Caller()
         process.loop.spawn(serve())
-        outcome = (await within(timeout_s, answer) or [Unavailable("no answer")])[0]
+        outcome = (await within(patience * CLIENT_TIMEOUT_S, answer) or [Unavailable("no answer")])[0]
         caller.left_at = self.now
         return outcome

@@ -16,7 +16,6 @@ from clippool.server.explaining import counted_reports
 from tests.seeded.story import require
 from tests.seeded.tasks.truth import Reading
 from tests.seeded.teams import ANY_WIDTH, METRICS
-from tests.seeded.world import CLIENT_TIMEOUT_S
 
 LONG_S = 1000
 RETRY_S = 0.2
@@ -92,7 +91,7 @@ class Teams:
         """Until it is answered, or the job is forfeit."""
         for tries in count():
             # A call takes a trip for each slice, and a third of the seeds make those a hundred bytes.
-            outcome = await self._world.call(work, name, CLIENT_TIMEOUT_S * (1 + tries * self.is_calm))
+            outcome = await self._world.call(work, name, patience=1 + tries * self.is_calm)
             if not isinstance(outcome, Unavailable) or story.is_forfeit:
                 break
             await asyncio.sleep(RETRY_S)
