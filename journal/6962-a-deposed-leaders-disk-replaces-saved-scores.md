@@ -8,6 +8,6 @@
 
 **A possible fix.** Compare the disk's adopted epoch with that of the job's table.
 
-**The test** is `test_a_deposed_leaders_disk_replaces_no_saved_score` in `tests/known_issues/test_restores_and_baselines.py`.
+**The test** is `test_a_deposed_leaders_disk_replaces_no_saved_score` in `tests/known_issues/test_restores.py`.
 
 0.16 has it too.

@@ -6,8 +6,8 @@
 
 **The cause.** `Held.versions` has only the versions of scored rows. The leader reads the job again and ties it to v1, but still takes the scores of v2's open draws.
 
-**A possible fix.** Count the versions of open draws too.
+**A possible fix.** Count the versions of open draws too. Doing that in `versions_in` alone did not make the test pass.
 
-**The test** is `test_a_job_that_is_running_other_code_is_left_alone` in `tests/known_issues/test_restores_and_baselines.py`.
+**The test** is `test_a_job_that_is_running_other_code_is_left_alone` in `tests/known_issues/test_restores.py`.
 
 0.16 mixes them too, and names only v2.

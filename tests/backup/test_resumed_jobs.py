@@ -130,3 +130,21 @@ def test_a_resumed_job_allows_the_versions_that_its_team_had_allowed(tmp_path, m
         assert {"v2"} in [one.notes.versions for one in Leader(world, "job-resumed").holders().values()]
 
     run(test)
+
+
+@pytest.mark.integration
+def test_a_from_job_allows_for_a_worker_of_its_baseline_that_was_banned_since(tmp_path):
+    spec, goal = {"shards": 200, "weighting": "shards", **PLAN}, {"baseline": "baseline"}
+    (store := tmp_path / "store").mkdir()
+    with Site(tmp_path / "cluster", store) as site, site.client() as client:
+        baseline = client.submit("baseline", **spec)
+        report(client, "baseline", range(20), 0.5, "broken")
+        report(client, "baseline", range(20, 200), 0.5)
+        baseline.result(timeout=60)
+        client.submit("first", stop=goal, **spec).cancel()
+        client.ban("broken")
+        fresh = client.submit("fresh", stop=goal, **spec).status().spec.stop
+        if fresh.baseline_doubted != ("broken",):
+            pytest.fail("a fresh job does not doubt the worker either")
+        carried = client.submit("carried", from_job="first", stop=goal, **spec).status().spec.stop
+        assert carried.baseline_doubted == ("broken",)

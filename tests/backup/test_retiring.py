@@ -151,3 +151,13 @@ def test_a_result_covers_a_rollout_that_it_has_as_a_late_one(uri):
         return covers(result, entry, [packs.Piece(KEY, entry.nonce, "reports", "", 0, 1, saved)])
 
     assert is_covered([second]) and not is_covered([]) and not is_covered([replace(second, uri="other")])
+
+
+def test_a_backup_is_not_whole_as_of_a_round_that_lacked_a_jobs_draws(cluster):
+    cluster.open = SavedChange(Cursor(KEY, ENTRY.nonce), ENTRY, [], [], Note())
+    cluster.rounds()
+    cluster.open.is_whole, times = False, []
+    for _ in range(3):
+        cluster.run += 1
+        times.append(asyncio.run(cluster.writer.save()).whole_at)
+    assert times[-1] in (None, times[0])

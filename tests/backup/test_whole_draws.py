@@ -171,3 +171,18 @@ def test_a_job_whose_replicas_have_moved_since_the_survey_gets_no_copy(story, mo
         assert (summary.topped_up, summary.renamed, summary.lacks) == (["job"], {}, [])
 
     story(test)
+
+
+@pytest.mark.slow
+def test_a_job_that_spans_the_upgrade_gets_its_scores_back(story):  # noqa: F811
+    async def test(world, leader, backup):
+        await leader.write(scores([0], runner=Runner("old", run_id="1", version="abc")))
+        await asyncio.sleep(1)
+        disks = copy_disks(world)
+        await leader.write(scores(range(1, 8), runner=Runner("new", run_id="1", version="abc+def")))
+        await backup.save()
+        await go_back(world, disks)
+        await restore(world, backup)
+        assert len(await leader.rollouts()) == 8
+
+    story(test)

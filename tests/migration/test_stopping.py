@@ -9,6 +9,7 @@ import clippool
 from clippool.analysis.audit import verify
 from clippool.model.spec import FORMAT
 from clippool.node.local import LocalCluster
+from clippool.protocol.placement.partitions import OLDEST_PEER_FORMAT
 from tests.migration.releases import python_of
 from tests.migration.sdk_load import KINDS, LATER_KINDS, TASK
 from tests.migration.upgrading import (
@@ -126,7 +127,7 @@ def test_an_old_program_that_starts_late_gets_no_vote_and_refuses_upgraded_data(
         cluster.kill(*cluster.names)
         start_on(None, cluster, "n1", "n2")
         cluster.wait_healthy("n1", "n2")
-        assert format_of(cluster) == FORMAT
+        assert format_of(cluster) == OLDEST_PEER_FORMAT  # a later one waits for n3
         api.urls = cluster.urls[:2]
 
         cluster.start("n3")
@@ -139,6 +140,7 @@ def test_an_old_program_that_starts_late_gets_no_vote_and_refuses_upgraded_data(
         cluster.kill("n3")
         start_on(None, cluster, "n3")
         cluster.wait_healthy()
+        eventually(lambda: format_of(cluster) == FORMAT)
 
         cluster.kill("n3")
         before = stored()

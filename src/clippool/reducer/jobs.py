@@ -96,7 +96,14 @@ from clippool.reducer.report_rules import EntryCache, ReportRules
 from clippool.reducer.resuming import Resumed
 from clippool.reducer.sharing import SharedReads
 from clippool.reducer.tasks import resolve, within
-from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline, with_baseline_of
+from clippool.stopping import (
+    Scores,
+    check_baseline,
+    earlier_results,
+    hold_the_same_scores,
+    with_baseline,
+    with_baseline_of,
+)
 
 MAX_OFFERS = 4
 MAX_INLINE_FOLD_BYTES = 2**17
@@ -374,9 +381,13 @@ class Jobs:
             is_untracked = bool(was_untracked and taken.shards)
         check_labels(spec.labels or {}, (old and old.spec.labels) or {})
         if spec.stop and spec.stop.baseline:
-            # Since its `from_job` read that baseline, it may have expired, or lost its id in a restore.
             carried = await self._offload(partial(with_baseline_of, spec, old.spec)) if old else None
-            spec = carried or await self._with_baseline(spec, spec.stop.baseline, owner)
+            try:
+                spec = await self._with_baseline(spec, spec.stop.baseline, owner, carried)
+            except (Invalid, Expired):
+                if not carried:
+                    raise
+                spec = carried
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, max(self._maps.current.known_format, OLDEST_PEER_FORMAT)))
         check_fits(stored, self._tuning)
@@ -418,7 +429,8 @@ class Jobs:
         await self._confirm_not_deleted(found)
         return found
 
-    async def _with_baseline(self, spec: Spec, job_id: str, owner: str | None) -> Spec:
+    async def _with_baseline(self, spec: Spec, job_id: str, owner: str | None, carried: Spec | None) -> Spec:
+        """`carried` has its `from_job`'s reading. That stands if the id has since gone to another job."""
         closed = await self._closed(job_id, "stop.baseline")
         check_baseline(spec, baseline := closed.job)
         await self._offload(partial(check_same_tasks, spec, job_id, baseline.spec))
@@ -426,6 +438,10 @@ class Jobs:
         doubted |= self._state.rulings.barred_from(baseline.owner or owner).names
         rows, _, provenance = await self._offload(partial(for_pooling, baseline.spec, reports, closed.failed))
         scores = Scores.of_rows(baseline.spec, rows, provenance)
+        if carried:
+            again = await self._offload(partial(with_baseline, carried, baseline, scores, NOBODY))
+            if not await self._offload(partial(hold_the_same_scores, carried, again)):
+                return carried
         return await self._offload(partial(with_baseline, spec, baseline, scores, doubted))
 
     async def _take_over(

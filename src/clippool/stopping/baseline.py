@@ -71,6 +71,11 @@ def with_baseline_of(spec: Spec, old: Spec) -> Spec | None:
     return replace(spec, stop=replace(spec.stop, **held))
 
 
+def hold_the_same_scores(spec: Spec, other: Spec) -> bool:
+    ours, theirs = unpacked(spec), unpacked(other)
+    return bool(ours and theirs and np.array_equal(ours.estimate, theirs.estimate, equal_nan=True))
+
+
 def packed(side: Side) -> str:
     rows = np.zeros(len(side.estimate), _ROW)
     for name in (_ROW.names or ())[:-1]:

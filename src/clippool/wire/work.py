@@ -1,5 +1,6 @@
 """What a worker says of itself, and the limits that it shares with its task's leader."""
 
+from collections.abc import Container
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -52,3 +53,8 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     token_id: str = ""  # tells the token from others that have had its name
     has: Has = ()  # what a job may name in `needs`
     loads_first: bool = False  # its function loads a job's affinity before any draw starts
+
+
+def as_known(version: str, known: Container[str]) -> str:
+    """A fingerprint's first part, if that is how a job of release 0.16 knows the code."""
+    return first if (first := version.partition(FINGERPRINT_JOINER)[0]) in known else version

@@ -133,6 +133,7 @@ class OpenSaver:
         self._listed: set[int] = set()  # the jobs that were open in the last round
         self._unconfirmed: set[int] = set()  # the jobs some of whose draws a replica kept back in this round
         self.has_waiting = False  # whether `save` left any job for the next round
+        self.lacks_draws = False  # whether it left any draws, which no quorum has confirmed
         # The jobs that their results will cover, unless a disk goes back in time. Its user clears them.
         self.covered: set[Identity] = set()
 
@@ -162,7 +163,8 @@ class OpenSaver:
             for name, some in wanted.items():
                 await self._copy_from(reach, name, some, at_ms)
         await self._flush()
-        self.has_waiting |= bool(self._unconfirmed)
+        self.lacks_draws = bool(self._unconfirmed)
+        self.has_waiting |= self.lacks_draws
         for key in self._unconfirmed & self._jobs.keys():
             self._jobs[key].versions.clear()
         self._unconfirmed.clear()

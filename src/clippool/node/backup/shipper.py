@@ -107,6 +107,9 @@ class Shipper:
             lacks.append("closed jobs that it has yet to copy")
         has_waiting = self._open.has_waiting or self._closed.has_waiting()
         whole_at = caught_up_at if has_waiting and caught_up_at is not None else began
+        if self._open.lacks_draws and caught_up_at is None:
+            is_whole = False
+            lacks.append("rollouts that a quorum has yet to confirm")
         if short := now.short():
             lacks.append(about_short(short, now.map, now.answers))
         if has_ledger and self._closed.troubled_ids():
@@ -119,7 +122,7 @@ class Shipper:
         objects = {folder: list(self._series.sizes(folder)) for folder in (OPEN, CLOSED, LEDGER)}
         has_all = self._open.names <= set(objects[OPEN]) and self._closed.names <= set(objects[CLOSED])
         is_whole &= has_all and has_ledger and not short
-        self._caught_up_at = began if is_whole else None
+        self._caught_up_at = (whole_at if self._open.lacks_draws else began) if is_whole else None
         if has_all:  # or else the last round's list shows what is gone, until that is saved again
             whole_at_ms = at_ms - round((began - whole_at) * 1000) if is_whole else 0
             self._record(Round(at_ms, whole_at_ms, lacks, objects, self._accepted_loss, self._given_up))

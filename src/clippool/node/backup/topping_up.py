@@ -34,6 +34,7 @@ from clippool.server.changes import Change, Cursor, ExportOpen
 from clippool.server.confirming import SavedChange
 from clippool.server.open_jobs import GIVE_DRAWS_FORMAT, GiveDraws, MergeOpen, shared_steps
 from clippool.storage.encoding import pack_reports, unpack_reports
+from clippool.wire.work import as_known
 
 REDO_TIMEOUT_S, POLL_S = 60, 0.1
 MAX_GIVES = 12  # of one slice. A busy leader takes its job back, but waits twice as long each time
@@ -156,8 +157,9 @@ def _forgotten(
     last_ms = next(one.at_ms for one in rows if has_any(unpack_reports(one.value)))
     notes = [note for _, note in interrupted.standings_in(pieces)] + [change.note for change in own]
     versions, allowed = versions_in(draws), {one for note in notes for one in note.versions}
-    has_other_code = bool(held.versions and versions - held.versions)
-    has_other_code &= len((versions | held.versions) - allowed) > 1
+    known = versions | held.versions | allowed
+    theirs, ours = ({as_known(one, known) for one in some} for some in (versions, held.versions))
+    has_other_code = bool(ours and theirs - ours) and len((theirs | ours) - allowed) > 1
     rerun = new if has_other_code else [one.array["rollout"][held.outrank(one)] for one in draws]
     shards = {at for some in rerun for at in distinct(some // layout.per_shard).tolist()}
     return _Forgotten(
