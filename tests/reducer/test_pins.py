@@ -102,6 +102,7 @@ def test_costly_tasks_that_hash_to_one_reducer_are_soon_led_by_three(monkeypatch
             await world.call(lambda one, asked=asked: one.jobs.submit(*asked), "n0/0")
         monkeypatch.setattr(Scheduler, "turn", turn)
         monkeypatch.setattr(leader, "QUIET_TURN_S", TURN_S)
+        monkeypatch.setattr(leader, "SLEEP_SHARE", 0)  # or it would sleep, having no worker
         await asyncio.sleep(30)
         for one in world.processes.values():
             pinned = standing(one.reducer.peers.heartbeats, places.reducers)

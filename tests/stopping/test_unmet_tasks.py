@@ -83,7 +83,7 @@ def test_a_small_group_that_weighs_as_much_as_a_large_one_is_not_judged_by_a_few
 
 def test_verify_names_the_release_whose_looks_were_narrower():
     job, counted = closed("new", replace(SPEC, rollouts_per_shard=200, stop=Goal(0.06)), reports(USUAL, EVEN))
-    assert (job.result.estimator_version, verify(job, counted).recompute_with) == (14, None)
+    assert (job.result.estimator_version, verify(job, counted).recompute_with) == (15, None)
     narrow = job.result.estimate - 0.005, job.result.estimate + 0.005
     older = replace(job, result=replace(job.result, estimator_version=3, interval=narrow))
     assert [one.field for one in verify(older, counted).outdated] == ["interval"]
