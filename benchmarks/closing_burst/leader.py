@@ -12,7 +12,17 @@ import numpy as np
 
 from clippool.model.draws import packed_runners
 from clippool.model.spec import key_of
-from clippool.protocol.messages import Adopt, GetMap, Map, ReadJob, ReadTable, Write, decode_envelope, encode
+from clippool.protocol.messages import (
+    Adopt,
+    GetMap,
+    HasDraws,
+    Map,
+    ReadJob,
+    ReadTable,
+    Write,
+    decode_envelope,
+    encode,
+)
 from clippool.protocol.placement.layout import reducers_of
 from clippool.protocol.reports.draws.batches import HEAD, Outcome
 from clippool.protocol.reports.names import distinct
@@ -54,6 +64,11 @@ class Leader:
             read = ReadJob(self._map.version, key, "entry")
             while not (entry := getattr(await self._call(reducer, read), "entry", None)):
                 await asyncio.sleep(0.05)
+            # Had the real leader yet to claim the job, it would outbid any epoch.
+            asked = HasDraws(self._map.version, key, 0, b"")
+            while getattr(await self._call(reducer, asked), "outcomes", b"") != bytes([Outcome.FENCED]):
+                await asyncio.sleep(0.01)
+        for reducer in self._map.placement_of(key).reducers:
             adopt = Adopt(self._map.version, [ReadTable(key, entry.nonce, 0, EPOCH)])
             assert (await self._call(reducer, adopt)).outcomes == bytes([Outcome.TAKEN])
         self._nonces[key] = entry.nonce
